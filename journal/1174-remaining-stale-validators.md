@@ -17,9 +17,7 @@ The `validators` tester found six cases that [778](778-stale-validators.md) miss
 
 ## Still open
 
-[1476](1476-deploy-confirms-a-page-written-during-its-build.md) fixes the cases below for validation by date. They remain for an `ETag` that the app derives from an equal size and time.
-
-A variable or the app's code can select another file. A request with only `If-None-Match` names no date, and rewriting `ETag` breaks apps that compare it with a value from a body.
+A variable or the app's code can select another file, as `TestCachedPageOfAnUncomparedSourceIsReplaced` shows. Any deploy can do that, so a rule on dates would have to end 304 for all uploaded files. A request with only `If-None-Match` names no date, and rewriting `ETag` breaks apps that compare it with a value from a body.
 
 For a path that only pruned revisions had, a prototype counted every past date whenever a deploy added an old file to a service with a pruned revision. Adding two unrelated files then turned the 304 of an unchanged page into 200, which later revisions inherit, so it was dropped.
 

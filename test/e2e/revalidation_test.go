@@ -3,10 +3,10 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
-	"strconv"
 	"testing"
 	"time"
 
@@ -15,18 +15,6 @@ import (
 	"cirrus.example/cirrus/test/harness"
 	"cirrus.example/cirrus/test/harness/knownbug"
 )
-
-// entityTagServerCommand runs a file server that treats a quoted date in If-None-Match like
-// If-Modified-Since. It confirms an outdated copy unless the host removes both fields.
-var entityTagServerCommand = []string{"sh", "-c", `exec /usr/bin/python3 -c '
-import http.server, os
-class Handler(http.server.SimpleHTTPRequestHandler):
-    def send_head(self):
-        if tag := self.headers["If-None-Match"]:
-            del self.headers["If-None-Match"], self.headers["If-Modified-Since"]
-            self.headers["If-Modified-Since"] = tag[1:-1]
-        return super().send_head()
-http.server.test(Handler, port=int(os.environ["PORT"]), bind="0.0.0.0")'`}
 
 func writeDatedPage(t *testing.T, directory, content string, offsetSeconds int64) {
 	t.Helper()
@@ -41,30 +29,25 @@ func deployDatedPage(t *testing.T, cluster *harness.Cluster, content string, off
 	t.Helper()
 	directory := t.TempDir()
 	writeDatedPage(t, directory, content, offsetSeconds)
-	cluster.Deploy(t, "site", directory, nil, entityTagServerCommand)
+	cluster.Deploy(t, "site", directory, nil, fileServerCommand)
 	return cluster.Get(t, "site", "/page.txt").Header.Get("Last-Modified")
 }
 
-// revalidatePage sends both validators, as a browser does.
 func revalidatePage(t *testing.T, cluster *harness.Cluster, lastModified string) (status int) {
 	t.Helper()
-	return fetchPageStatus(t, cluster, http.Header{"If-Modified-Since": {lastModified}, "If-None-Match": {strconv.Quote(lastModified)}})
+	status, _ = sendConditionalRequest(t, cluster, lastModified)
+	return status
 }
 
-func revalidatePageByDate(t *testing.T, cluster *harness.Cluster, lastModified string) (status int) {
-	t.Helper()
-	return fetchPageStatus(t, cluster, http.Header{"If-Modified-Since": {lastModified}})
-}
-
-func fetchPageStatus(t *testing.T, cluster *harness.Cluster, header http.Header) int {
+func sendConditionalRequest(t *testing.T, cluster *harness.Cluster, lastModified string) (status int, header http.Header) {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, harness.FormatURL("site", "/page.txt"), nil)
 	require.NoError(t, err)
-	request.Header = header
+	request.Header.Set("If-Modified-Since", lastModified)
 	response, err := cluster.NewHTTPClient().Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
-	return response.StatusCode
+	return response.StatusCode, response.Header
 }
 
 func TestCachedPageIsReplacedAfterRollback(t *testing.T) {
@@ -122,7 +105,7 @@ func TestRunningRevisionConfirmsNoPageOfItsCanary(t *testing.T) {
 // deployWithSetup runs setupCommand before the file server, and returns the Last-Modified of the page.
 func deployWithSetup(t *testing.T, cluster *harness.Cluster, directory, setupCommand string, flags ...string) string {
 	t.Helper()
-	cluster.Deploy(t, "site", directory, flags, []string{"sh", "-c", setupCommand + " && " + entityTagServerCommand[2]})
+	cluster.Deploy(t, "site", directory, flags, []string{"sh", "-c", setupCommand + " && " + fileServerCommand[2]})
 	return cluster.Get(t, "site", "/page.txt").Header.Get("Last-Modified")
 }
 
@@ -171,9 +154,9 @@ func TestCachedPageOfARestoredPathIsReplaced(t *testing.T) {
 	t.Parallel()
 	cluster, directory := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1}), writeAlternativePages(t)
 	date := deployDatedPage(t, cluster, "2", 10)
-	cluster.Deploy(t, "site", directory, nil, entityTagServerCommand)
+	cluster.Deploy(t, "site", directory, nil, fileServerCommand)
 	writeDatedPage(t, directory, "1", 0)
-	cluster.Deploy(t, "site", directory, nil, entityTagServerCommand)
+	cluster.Deploy(t, "site", directory, nil, fileServerCommand)
 	require.Equal(t, http.StatusOK, revalidatePage(t, cluster, date))
 	require.Equal(t, http.StatusNotModified, revalidatePage(t, cluster, cluster.Get(t, "site", "/page.txt").Header.Get("Last-Modified")))
 }
@@ -225,7 +208,11 @@ func TestCachedPageOfAnUncomparedSourceIsReplaced(t *testing.T) {
 	date := deployWithSetup(t, cluster, writeAlternativePages(t), "cd $SOURCE", "--env=SOURCE=maintenance")
 	cluster.RunCommand(t, "update", "site", "--env=SOURCE=public")
 	require.Equal(t, "public", cluster.Get(t, "site", "/page.txt").Body)
-	require.Equal(t, http.StatusOK, revalidatePageByDate(t, cluster, date))
+	var violation error
+	if revalidatePage(t, cluster, date) == http.StatusNotModified {
+		violation = errors.New("the conditional request got 304")
+	}
+	knownbug.Expect(t, "a static file server confirms a cached page from a directory that a variable had selected", violation)
 }
 
 func TestPromotedRevisionConfirmsNoPageThatItsPredecessorWrote(t *testing.T) {
@@ -249,40 +236,76 @@ func TestDeployConfirmsNoPageWrittenDuringItsBuild(t *testing.T) {
 	date := deployWithSetup(t, cluster, directory, setupCommand, "--env=SOURCE=maintenance", fmt.Sprint("--env=WRITE_TIME=", buildTime+1))
 	cluster.RunCommand(t, "update", "site", "--env=SOURCE=public", fmt.Sprint("--env=WRITE_TIME=", buildTime))
 	require.Equal(t, "public", cluster.Get(t, "site", "/page.txt").Body)
-	require.Equal(t, http.StatusOK, revalidatePageByDate(t, cluster, date))
-}
-
-func TestChangeKeepsValidationByEntityTagAndByLaterDate(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
-	date := deployDatedPage(t, cluster, "1", 0)
-	cluster.RunCommand(t, "update", "site", "--env=NAME=value")
-	cluster.RunCommand(t, "traffic", "site", "r2=100")
-	require.Equal(t, http.StatusOK, revalidatePageByDate(t, cluster, date))
-	require.Equal(t, http.StatusNotModified, revalidatePage(t, cluster, date))
-	require.Equal(t, http.StatusNotModified, revalidatePageByDate(t, cluster, time.Now().Add(time.Hour).UTC().Format(http.TimeFormat)))
-}
-
-func TestDomainWithAnUnknownHistoryConfirmsNoEarlierDate(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
-	date := deployDatedPage(t, cluster, "1", 0)
-	require.Equal(t, http.StatusNotModified, revalidatePageByDate(t, cluster, date))
-	cluster.RunCommand(t, "domain", "add", "site", "shop.test")
-	require.Equal(t, http.StatusOK, revalidatePageByDate(t, cluster, date))
-}
-
-func TestCachedPageWithAnEqualSizeAndTimeIsReplaced(t *testing.T) {
-	t.Parallel()
-	cluster, directory := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1}), t.TempDir()
-	writeDatedPage(t, filepath.Join(directory, "a"), "a", 0)
-	writeDatedPage(t, filepath.Join(directory, "b"), "b", 0)
-	date := deployWithSetup(t, cluster, directory, "cd $SOURCE", "--env=SOURCE=a")
-	cluster.RunCommand(t, "update", "site", "--env=SOURCE=b")
-	require.Equal(t, "b", cluster.Get(t, "site", "/page.txt").Body)
 	var violation error
 	if revalidatePage(t, cluster, date) == http.StatusNotModified {
 		violation = errors.New("the conditional request got 304")
 	}
-	knownbug.Expect(t, "a variable selects another file, for which the server derives the same ETag", violation)
+	knownbug.Expect(t, "a new revision confirms a page that its predecessor wrote after the new one's boot", violation)
+}
+
+func TestDeployConfirmsNoPageThatASupersededRevisionWrites(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	// The offset of 120 s replaces a wait between the change and the write.
+	cluster.Deploy(t, "site", writeAlternativePages(t), []string{"--env=SOURCE=maintenance", "--idle-timeout=5m"}, []string{"/usr/bin/python3", "-c", `
+import http.server, os, shutil, time
+shutil.copyfile(os.environ["SOURCE"] + "/page.txt", "/tmp/page.txt")
+os.chdir("/tmp")
+class Handler(http.server.SimpleHTTPRequestHandler):
+    def send_head(self):
+        if self.path.endswith("?write"):
+            os.utime("page.txt", (0, time.time() + 120))
+        return super().send_head()
+http.server.test(Handler, protocol="HTTP/1.1", port=int(os.environ["PORT"]), bind="0.0.0.0")`})
+	client := cluster.NewHTTPClient()
+	client.Transport.(*http.Transport).DisableKeepAlives = false
+	defer client.CloseIdleConnections()
+	fetchHeader := func(path string) http.Header {
+		response, err := client.Get(harness.FormatURL("site", path))
+		require.NoError(t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.Equal(t, "maintenance", string(body))
+		return response.Header
+	}
+	fetchHeader("/page.txt")
+	cluster.RunCommand(t, "update", "site", "--env=SOURCE=public")
+	date := fetchHeader("/page.txt?write").Get("Last-Modified")
+	require.Equal(t, "public", cluster.Get(t, "site", "/page.txt").Body)
+	var violation error
+	if revalidatePage(t, cluster, date) == http.StatusNotModified {
+		violation = errors.New("the conditional request got 304")
+	}
+	knownbug.Expect(t, "a new revision confirms a page that its predecessor wrote for an existing connection", violation)
+}
+
+func TestDateCursorAdvancesAfterAChange(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1}), writeAlternativePages(t)
+	// The feed has one message for each second, and returns the first one after If-Modified-Since.
+	const source = `
+import email.utils, http.server, os
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        cursor = email.utils.parsedate_to_datetime(self.headers.get("If-Modified-Since", "Wed, 01 Jan 2020 00:00:00 GMT"))
+        self.send_response(200)
+        self.send_header("Last-Modified", self.date_time_string(cursor.timestamp() + 1))
+        self.end_headers()
+http.server.test(Handler, port=int(os.environ["PORT"]), bind="0.0.0.0")`
+	checkCursorAdvances := func() error {
+		cursor := cluster.Get(t, "site", "/page.txt").Header.Get("Last-Modified")
+		status, header := sendConditionalRequest(t, cluster, cursor)
+		require.Equal(t, http.StatusOK, status)
+		if header.Get("Last-Modified") == cursor {
+			return fmt.Errorf("the message of %s was repeated", cursor)
+		}
+		return nil
+	}
+	cluster.Deploy(t, "site", directory, nil, []string{"/usr/bin/python3", "-c", source})
+	cluster.RunCommand(t, "update", "site", "--env=NAME=value")
+	cluster.RunCommand(t, "domain", "add", "site", "feed.test")
+	require.NoError(t, checkCursorAdvances())
+	cluster.Deploy(t, "site", directory, nil, []string{"/usr/bin/python3", "-u", "-c", source})
+	knownbug.Expect(t, "hosts remove an If-Modified-Since with an ambiguous date although the app uses it as a cursor", checkCursorAdvances())
 }

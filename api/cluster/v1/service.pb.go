@@ -340,11 +340,8 @@ type TrafficTarget struct {
 	// Values of If-Modified-Since for which this revision could confirm a different file of another revision.
 	// Hosts remove a cache validation with such a date. The ranges may overlap.
 	AmbiguousDates []*DateRange `protobuf:"bytes,3,rep,name=ambiguous_dates,json=ambiguousDates,proto3" json:"ambiguous_dates,omitempty"`
-	// A client's copy with this date or an earlier one may come from another revision or service, so an older file
-	// does not prove that the copy is current. Hosts remove such an If-Modified-Since. Zero means no date.
-	LastUnorderedUnixSeconds int64 `protobuf:"varint,4,opt,name=last_unordered_unix_seconds,json=lastUnorderedUnixSeconds,proto3" json:"last_unordered_unix_seconds,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TrafficTarget) Reset() {
@@ -396,13 +393,6 @@ func (x *TrafficTarget) GetAmbiguousDates() []*DateRange {
 		return x.AmbiguousDates
 	}
 	return nil
-}
-
-func (x *TrafficTarget) GetLastUnorderedUnixSeconds() int64 {
-	if x != nil {
-		return x.LastUnorderedUnixSeconds
-	}
-	return 0
 }
 
 // DateRange includes both bounds.
@@ -739,12 +729,11 @@ const file_cluster_v1_service_proto_rawDesc = "" +
 	"\x0efirst_revision\x18\x11 \x01(\x04R\rfirstRevision\x120\n" +
 	"\x14previous_cap_version\x18\x15 \x01(\x04R\x12previousCapVersion\x128\n" +
 	"\x18previous_max_concurrency\x18\x16 \x01(\rR\x16previousMaxConcurrency\x12#\n" +
-	"\rmoved_domains\x18\x17 \x03(\tR\fmovedDomains\"\xcb\x01\n" +
+	"\rmoved_domains\x18\x17 \x03(\tR\fmovedDomains\"\x8c\x01\n" +
 	"\rTrafficTarget\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\apercent\x18\x02 \x01(\rR\apercent\x12E\n" +
-	"\x0fambiguous_dates\x18\x03 \x03(\v2\x1c.cirrus.cluster.v1.DateRangeR\x0eambiguousDates\x12=\n" +
-	"\x1blast_unordered_unix_seconds\x18\x04 \x01(\x03R\x18lastUnorderedUnixSeconds\"e\n" +
+	"\x0fambiguous_dates\x18\x03 \x03(\v2\x1c.cirrus.cluster.v1.DateRangeR\x0eambiguousDates\"e\n" +
 	"\tDateRange\x12,\n" +
 	"\x12first_unix_seconds\x18\x01 \x01(\x03R\x10firstUnixSeconds\x12*\n" +
 	"\x11last_unix_seconds\x18\x02 \x01(\x03R\x0flastUnixSeconds\"\x92\x05\n" +

@@ -19,7 +19,7 @@ const comparisonTimeout = 5 * time.Second
 // openRangeEnd is the LastUnixSeconds of a range that applies until the next change of traffic, which does not inherit it.
 const openRangeEnd = math.MaxInt64
 
-// addAmbiguousDates returns a copy of traffic, which is about to replace record.Traffic, with AmbiguousDates and LastUnorderedUnixSeconds set.
+// addAmbiguousDates returns a copy of traffic, which is about to replace record.Traffic, with AmbiguousDates set.
 // An unreadable artifact must not prevent its own replacement, so it makes every past date ambiguous.
 // newSpec is the spec of the revision that this change creates, or nil.
 func (d *Deployer) addAmbiguousDates(ctx context.Context, record *clusterv1.ServiceRecord, traffic []*clusterv1.TrafficTarget, newSpec *controllerv1.RevisionSpec) (result []*clusterv1.TrafficTarget) {
@@ -51,22 +51,16 @@ func (d *Deployer) addAmbiguousDates(ctx context.Context, record *clusterv1.Serv
 		if GetTrafficPercent(record.Traffic, predecessor) == 0 {
 			predecessor = FindPrimaryRevision(record.Traffic)
 		}
-		updated := &clusterv1.TrafficTarget{Revision: target.Revision, Percent: target.Percent}
 		for _, previous := range record.Traffic {
 			if previous.Revision == predecessor {
 				ranges = append(ranges, previous.AmbiguousDates...)
-				updated.LastUnorderedUnixSeconds = previous.LastUnorderedUnixSeconds
 			}
 		}
 		ranges = dateset.MergeRanges(slices.DeleteFunc(ranges, func(dates *clusterv1.DateRange) bool { return dates.LastUnixSeconds == openRangeEnd }))
 		if slices.ContainsFunc(traffic, isOther) { // The other revision can write files for as long as the split lasts.
 			ranges = append(ranges, &clusterv1.DateRange{FirstUnixSeconds: now + 1, LastUnixSeconds: openRangeEnd})
 		}
-		updated.AmbiguousDates = ranges
-		if slices.ContainsFunc(sources, isOther) { // Its variables or code can map a URL to any file.
-			dateset.MarkUnordered(updated, time.Now())
-		}
-		result = append(result, updated)
+		result = append(result, &clusterv1.TrafficTarget{Revision: target.Revision, Percent: target.Percent, AmbiguousDates: ranges})
 	}
 	return result
 }

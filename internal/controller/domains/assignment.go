@@ -12,7 +12,6 @@ import (
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/controller/catalog"
 	"cirrus.example/cirrus/internal/controller/store"
-	"cirrus.example/cirrus/internal/model/dateset"
 )
 
 const (
@@ -66,11 +65,6 @@ func (r *Registry) planReplacement(txn *store.Transaction, previous, record *clu
 		service := r.store.Services.Get(record.ServiceKey)
 		if previous != nil && getLastServiceKey(previous) != record.ServiceKey {
 			markPastDatesAmbiguous(service)
-		}
-		if previous.GetServiceKey() != record.ServiceKey { // A domain without a record may have had one that has expired.
-			for _, target := range service.GetTraffic() {
-				dateset.MarkUnordered(target, time.Now())
-			}
 		}
 		r.putDomainList(txn, service, append(r.listNames(record.ServiceKey), record.Name))
 	}

@@ -30,7 +30,11 @@ func ConvertService(record *clusterv1.ServiceRecord) gate.Record {
 		converted.PreviousCap = int(record.PreviousMaxConcurrency)
 	}
 	// A target inherits the dates of its predecessor, which still serves its existing connections.
-	supersededDates := dateset.New(record.Traffic...)
+	var targetRanges []*clusterv1.DateRange
+	for _, target := range record.Traffic {
+		targetRanges = append(targetRanges, target.AmbiguousDates...)
+	}
+	supersededDates := dateset.New(targetRanges)
 	converted.Revisions = make([]gate.Revision, len(record.Revisions))
 	for i, revision := range record.Revisions {
 		converted.Revisions[i] = gate.Revision{
@@ -43,7 +47,7 @@ func ConvertService(record *clusterv1.ServiceRecord) gate.Record {
 		for _, target := range record.Traffic {
 			if target.Revision == revision.Revision {
 				converted.Revisions[i].Weight += uint16(target.Percent)
-				converted.Revisions[i].AmbiguousDates = dateset.New(target)
+				converted.Revisions[i].AmbiguousDates = dateset.New(target.AmbiguousDates)
 			}
 		}
 		converted.Revisions[i].IsPreviewDisabled = converted.Revisions[i].Weight == 0 && !slices.Contains(record.PreviewRevisions, revision.Revision)

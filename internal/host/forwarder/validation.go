@@ -9,29 +9,21 @@ import (
 	"cirrus.example/cirrus/internal/transport/http1"
 )
 
-const ifModifiedSincePrefix = "if-modified-since:"
-
 // removeAmbiguousValidation makes a GET or HEAD unconditional if the client's copy has one of dates, so
 // that a file server sends the whole file. If-None-Match goes with If-Modified-Since, because
-// such servers derive ETag from the same time. An unordered date removes only If-Modified-Since: the
-// other conditions test for equality. It does not modify headText.
+// such servers derive ETag from the same time. It does not modify headText.
 func removeAmbiguousValidation(headText []byte, dates *dateset.Set) []byte {
 	if dates == nil || !bytes.HasPrefix(headText, []byte("GET ")) && !bytes.HasPrefix(headText, []byte("HEAD ")) {
 		return headText
 	}
 	var removedPrefixes []string
 	for line := range bytes.Lines(headText) {
-		for _, prefixes := range [...][2]string{{ifModifiedSincePrefix, "if-none-match:"}, {"if-range:", "range:"}} {
+		for _, prefixes := range [...][2]string{{"if-modified-since:", "if-none-match:"}, {"if-range:", "range:"}} {
 			if !http1.HasPrefixFold(line, prefixes[0]) || slices.Contains(removedPrefixes, prefixes[0]) {
 				continue
 			}
-			date, err := http.ParseTime(string(bytes.TrimSpace(line[len(prefixes[0]):])))
-			switch {
-			case err != nil:
-			case dates.Contains(date):
+			if date, err := http.ParseTime(string(bytes.TrimSpace(line[len(prefixes[0]):]))); err == nil && dates.Contains(date) {
 				removedPrefixes = append(removedPrefixes, prefixes[:]...)
-			case prefixes[0] == ifModifiedSincePrefix && dates.IsUnordered(date):
-				removedPrefixes = append(removedPrefixes, prefixes[0])
 			}
 		}
 	}

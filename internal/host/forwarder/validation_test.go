@@ -11,17 +11,14 @@ import (
 )
 
 func TestRemoveAmbiguousValidation(t *testing.T) {
-	dates := dateset.New(&clusterv1.TrafficTarget{AmbiguousDates: []*clusterv1.DateRange{{FirstUnixSeconds: 1, LastUnixSeconds: 1}}, LastUnorderedUnixSeconds: 2})
-	replacer := strings.NewReplacer("|", "\r\n", "AMBIGUOUS", "Thu, 01 Jan 1970 00:00:01 GMT",
-		"UNORDERED", "Thu, 01 Jan 1970 00:00:02 GMT", "OTHER", "Thu, 01 Jan 1970 00:00:03 GMT")
+	dates := dateset.New([]*clusterv1.DateRange{{FirstUnixSeconds: 1, LastUnixSeconds: 1}})
+	replacer := strings.NewReplacer("|", "\r\n", "AMBIGUOUS", "Thu, 01 Jan 1970 00:00:01 GMT", "OTHER", "Thu, 01 Jan 1970 00:00:02 GMT")
 	for _, test := range []struct{ method, keptFields, removedFields string }{
 		{"GET", "Range: bytes=1-|If-Match: *|If-Unmodified-Since: AMBIGUOUS|", `If-None-Match: "a"|If-Modified-Since: AMBIGUOUS|`},
 		{"HEAD", "", "if-modified-since: AMBIGUOUS|"},
 		{"GET", "", "Range: bytes=1-|If-Range: AMBIGUOUS|"},
 		{"GET", `If-None-Match: "a"|If-Modified-Since: OTHER|Range: bytes=1-|If-Range: OTHER|`, ""},
 		{"GET", `If-None-Match: "a"|Range: bytes=1-|If-Range: "a"|`, ""},
-		{"GET", `If-None-Match: "a"|Range: bytes=1-|If-Range: UNORDERED|If-Unmodified-Since: UNORDERED|`, "If-Modified-Since: UNORDERED|"},
-		{"PUT", `If-Match: "a"|If-Modified-Since: UNORDERED|`, ""},
 		{"PUT", "If-None-Match: *|If-Modified-Since: AMBIGUOUS|", ""},
 	} {
 		prefix := test.method + " / HTTP/1.1|Host: h|" + test.keptFields

@@ -1,4 +1,4 @@
-// Package dateset implements the HTTP dates of a TrafficTarget for which hosts remove cache validations.
+// Package dateset implements the bounded set of HTTP dates in TrafficTarget.ambiguous_dates.
 package dateset
 
 import (
@@ -12,41 +12,18 @@ import (
 // maxRangeCount bounds the size of a service's record.
 const maxRangeCount = 32
 
-// unorderedMargin covers the files that the previous revision or service writes until a change
-// has reached every host, and the difference between the controller's clock and a host's.
-const unorderedMargin = time.Minute
-
 // Set is immutable. A nil Set is empty.
-type Set struct {
-	ranges                   []*clusterv1.DateRange
-	lastUnorderedUnixSeconds int64
-}
+type Set struct{ ranges []*clusterv1.DateRange }
 
-// New returns the union of the dates of targets, or nil if they have none. It retains their ranges.
-func New(targets ...*clusterv1.TrafficTarget) *Set {
-	var ranges []*clusterv1.DateRange
-	var lastUnorderedUnixSeconds int64
-	for _, target := range targets {
-		ranges = append(ranges, target.AmbiguousDates...)
-		lastUnorderedUnixSeconds = max(lastUnorderedUnixSeconds, target.LastUnorderedUnixSeconds)
-	}
-	if len(ranges) == 0 && lastUnorderedUnixSeconds == 0 {
+// New returns nil if ranges is empty. It retains ranges.
+func New(ranges []*clusterv1.DateRange) *Set {
+	if len(ranges) == 0 {
 		return nil
 	}
-	return &Set{ranges, lastUnorderedUnixSeconds}
+	return &Set{ranges}
 }
 
-// MarkUnordered records that another revision or service may have served the URLs of target until changeTime.
-func MarkUnordered(target *clusterv1.TrafficTarget, changeTime time.Time) {
-	target.LastUnorderedUnixSeconds = max(target.LastUnorderedUnixSeconds, changeTime.Add(unorderedMargin).Unix())
-}
-
-// IsUnordered reports whether TrafficTarget.last_unordered_unix_seconds covers date. It is independent of Contains.
-func (s *Set) IsUnordered(date time.Time) bool {
-	return s != nil && s.lastUnorderedUnixSeconds != 0 && date.Unix() <= s.lastUnorderedUnixSeconds
-}
-
-// Contains reports whether the second of date is in TrafficTarget.ambiguous_dates.
+// Contains reports whether the second of date is in the set.
 func (s *Set) Contains(date time.Time) bool {
 	return s != nil && slices.ContainsFunc(s.ranges, func(r *clusterv1.DateRange) bool {
 		return r.FirstUnixSeconds <= date.Unix() && date.Unix() <= r.LastUnixSeconds

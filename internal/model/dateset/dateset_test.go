@@ -18,7 +18,7 @@ func TestMergeRangesKeepsEveryDateWithinTheBound(t *testing.T) {
 		}
 		merged := MergeRanges(ranges)
 		require.LessOrEqual(t, len(merged), maxRangeCount)
-		set := New(&clusterv1.TrafficTarget{AmbiguousDates: merged})
+		set := New(merged)
 		for _, date := range ranges {
 			require.Equal(t, date.FirstUnixSeconds, date.LastUnixSeconds)
 			require.True(t, set.Contains(time.Unix(date.FirstUnixSeconds, 0)))
