@@ -8,4 +8,4 @@
 
 **Test.** `TestCancellationEndsTheWaitForACopy`.
 
-**Cost.** One store write for each cancellation. A controller of an earlier release ignores the table. If its controller fails, the waiting command repeats its call, which misses a cancellation from before the repetition.
+**Cost.** One store write for each cancellation. A controller of an earlier release ignores the table. If its controller fails, the waiting command repeats its call, which missed a cancellation from before the repetition until [1640](1640-repeated-removal-overrode-its-cancellation.md).

@@ -43,6 +43,10 @@ func TestNodeCommandIsRepeatedOnlyAfterAnInterruption(t *testing.T) {
 				if r.Method == http.MethodHead { // a probe of the client's watchdog
 					return
 				}
+				if r.URL.Path == cirrusv1connect.AdminServiceListNodesProcedure {
+					w.Header().Set("Content-Type", "application/proto")
+					return
+				}
 				switch count := callCount.Add(1); {
 				case count == 1 && isInterrupted:
 					panic(http.ErrAbortHandler)
@@ -54,6 +58,44 @@ func TestNodeCommandIsRepeatedOnlyAfterAnInterruption(t *testing.T) {
 			}), strings.Fields("node "+verb+" host-0")...)
 			require.Equal(t, isInterrupted && verb != "remove --force", err == nil, "%s: %v", verb, err)
 		}
+	}
+}
+
+// interruptingController interrupts the first drain or removal. Each ListNodes returns a higher revision.
+type interruptingController struct {
+	cirrusv1connect.UnimplementedAdminServiceHandler
+	revision       atomic.Int64
+	startRevisions chan int64
+}
+
+func (c *interruptingController) ListNodes(context.Context, *cirrusv1.ListNodesRequest) (*cirrusv1.ListNodesResponse, error) {
+	return &cirrusv1.ListNodesResponse{StoreRevision: c.revision.Add(1)}, nil
+}
+
+func (c *interruptingController) DrainNode(_ context.Context, request *cirrusv1.DrainNodeRequest) (*cirrusv1.DrainNodeResponse, error) {
+	return &cirrusv1.DrainNodeResponse{}, c.recordCall(request.StartRevision)
+}
+
+func (c *interruptingController) RemoveNode(_ context.Context, request *cirrusv1.RemoveNodeRequest) (*cirrusv1.RemoveNodeResponse, error) {
+	return &cirrusv1.RemoveNodeResponse{}, c.recordCall(request.StartRevision)
+}
+
+func (c *interruptingController) recordCall(startRevision int64) error {
+	c.startRevisions <- startRevision
+	if len(c.startRevisions) == 1 {
+		return context.Canceled
+	}
+	return nil
+}
+
+func TestRepeatedNodeCommandKeepsItsStartRevision(t *testing.T) {
+	for _, verb := range []string{"drain", "remove"} {
+		controller := &interruptingController{startRevisions: make(chan int64, 2)}
+		_, handler := cirrusv1connect.NewAdminServiceHandler(controller)
+		_, err := runWithController(t, handler, "node", verb, "host-0")
+		require.NoError(t, err)
+		require.Len(t, controller.startRevisions, 2, verb)
+		require.Equal(t, []int64{1, 1}, []int64{<-controller.startRevisions, <-controller.startRevisions}, verb)
 	}
 }
 

@@ -41,7 +41,7 @@ func newNodesCommand() *cobra.Command {
 func newNodeCommand() *cobra.Command {
 	var cancel, force bool
 	drain := newAPICommand("drain NODE", "Stop new work on a node and move its shards; open streams continue", cobra.ExactArgs(1), func(ctx context.Context, call *invocation) error {
-		result, err := repeatIfInterrupted(ctx, call, call.DrainNode, &cirrusv1.DrainNodeRequest{Name: call.arguments[0], Cancel: cancel})
+		result, err := drainNode(ctx, call, &cirrusv1.DrainNodeRequest{Name: call.arguments[0], Cancel: cancel})
 		if err != nil {
 			return err
 		}
@@ -65,10 +65,32 @@ func newNodeCommand() *cobra.Command {
 	return newCommandGroup("node", "Drain or remove a node", drain, remove)
 }
 
+// readStartRevision returns the StartRevision with which a repeated request detects a cancellation that followed the first one.
+func readStartRevision(ctx context.Context, call *invocation) (int64, error) {
+	response, err := repeatIfInterrupted(ctx, call, call.ListNodes, &cirrusv1.ListNodesRequest{})
+	return response.GetStoreRevision(), err
+}
+
+func drainNode(ctx context.Context, call *invocation, request *cirrusv1.DrainNodeRequest) (*cirrusv1.DrainNodeResponse, error) {
+	if !request.Cancel {
+		revision, err := readStartRevision(ctx, call)
+		if err != nil {
+			return nil, err
+		}
+		request.StartRevision = revision
+	}
+	return repeatIfInterrupted(ctx, call, call.DrainNode, request)
+}
+
 // removeNode does not repeat a request with Force, which declares the node gone: it may have returned since.
 func removeNode(ctx context.Context, call *invocation, request *cirrusv1.RemoveNodeRequest) (*cirrusv1.RemoveNodeResponse, error) {
 	if request.Force {
 		return call.RemoveNode(ctx, request)
 	}
+	revision, err := readStartRevision(ctx, call)
+	if err != nil {
+		return nil, err
+	}
+	request.StartRevision = revision
 	return repeatIfInterrupted(ctx, call, call.RemoveNode, request)
 }

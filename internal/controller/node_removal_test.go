@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/test/harness"
 	"cirrus.example/cirrus/test/harness/knownbug"
@@ -29,4 +31,20 @@ func TestRemovalIsRefusedIfAllSuccessorsRunAnEarlierRelease(t *testing.T) {
 		return violation != nil || len(result) > 0
 	})
 	knownbug.Expect(t, "a removal misses the failed rebuilds of a successor that runs an earlier release", violation)
+}
+
+func TestRepeatedDrainAndRemovalFailAfterACancellation(t *testing.T) {
+	c := startCluster(t, clusterOptions{hostCount: 2})
+	c.deployApp("web", "one")
+	c.waitForReplicas("web", 2)
+	before, err := c.api.ListNodes(t.Context(), &cirrusv1.ListNodesRequest{})
+	require.NoError(t, err)
+	require.NoError(t, getError(c.api.DrainNode(t.Context(), &cirrusv1.DrainNodeRequest{Name: "host-0", Cancel: true})))
+	require.ErrorContains(t, getError(c.api.DrainNode(t.Context(), &cirrusv1.DrainNodeRequest{Name: "host-0", StartRevision: before.StoreRevision})), "was cancelled")
+	require.ErrorContains(t, getError(c.api.RemoveNode(t.Context(), &cirrusv1.RemoveNodeRequest{Name: "host-0", StartRevision: before.StoreRevision})), "was cancelled")
+
+	after, err := c.api.ListNodes(t.Context(), &cirrusv1.ListNodesRequest{})
+	require.NoError(t, err)
+	require.False(t, slices.ContainsFunc(after.Nodes, (*cirrusv1.Node).GetDraining))
+	require.NoError(t, getError(c.api.DrainNode(t.Context(), &cirrusv1.DrainNodeRequest{Name: "host-0", StartRevision: after.StoreRevision})))
 }

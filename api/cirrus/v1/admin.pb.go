@@ -439,8 +439,10 @@ type ListNodesResponse struct {
 	ShardCount int32                  `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// Shards whose home is not an active host. At zero, every deploy can proceed.
 	UnavailableShardCount int32 `protobuf:"varint,3,opt,name=unavailable_shard_count,json=unavailableShardCount,proto3" json:"unavailable_shard_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The value for start_revision in DrainNodeRequest and RemoveNodeRequest.
+	StoreRevision int64 `protobuf:"varint,4,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListNodesResponse) Reset() {
@@ -494,11 +496,20 @@ func (x *ListNodesResponse) GetUnavailableShardCount() int32 {
 	return 0
 }
 
+func (x *ListNodesResponse) GetStoreRevision() int64 {
+	if x != nil {
+		return x.StoreRevision
+	}
+	return 0
+}
+
 type DrainNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Return the node to service.
-	Cancel        bool `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	Cancel bool `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	// As in RemoveNodeRequest. Ignored with cancel.
+	StartRevision int64 `protobuf:"varint,3,opt,name=start_revision,json=startRevision,proto3" json:"start_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -545,6 +556,13 @@ func (x *DrainNodeRequest) GetCancel() bool {
 		return x.Cancel
 	}
 	return false
+}
+
+func (x *DrainNodeRequest) GetStartRevision() int64 {
+	if x != nil {
+		return x.StartRevision
+	}
+	return 0
 }
 
 type DrainNodeResponse struct {
@@ -597,7 +615,10 @@ type RemoveNodeRequest struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Remove a controller although that leaves too few copies of an artifact, or
 	// declare a silent host or router gone. If such a host still runs, caps can be exceeded.
-	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	// The call fails if the node's drain or removal was cancelled after this ListNodesResponse.store_revision.
+	// Send the same value in each repetition of a call. Zero means the revision at the start of the call.
+	StartRevision int64 `protobuf:"varint,3,opt,name=start_revision,json=startRevision,proto3" json:"start_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +665,13 @@ func (x *RemoveNodeRequest) GetForce() bool {
 		return x.Force
 	}
 	return false
+}
+
+func (x *RemoveNodeRequest) GetStartRevision() int64 {
+	if x != nil {
+		return x.StartRevision
+	}
+	return 0
 }
 
 type RemoveNodeResponse struct {
@@ -1535,20 +1563,23 @@ const file_cirrus_v1_admin_proto_rawDesc = "" +
 	" \x01(\x05R\x11replicaShardCount\x12\x16\n" +
 	"\x06leader\x18\v \x01(\bR\x06leader\x12\x18\n" +
 	"\aproblem\x18\f \x01(\tR\aproblem\"\x12\n" +
-	"\x10ListNodesRequest\"\x93\x01\n" +
+	"\x10ListNodesRequest\"\xba\x01\n" +
 	"\x11ListNodesResponse\x12%\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x0f.cirrus.v1.NodeR\x05nodes\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\x05R\n" +
 	"shardCount\x126\n" +
-	"\x17unavailable_shard_count\x18\x03 \x01(\x05R\x15unavailableShardCount\">\n" +
+	"\x17unavailable_shard_count\x18\x03 \x01(\x05R\x15unavailableShardCount\x12%\n" +
+	"\x0estore_revision\x18\x04 \x01(\x03R\rstoreRevision\"e\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"-\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x12%\n" +
+	"\x0estart_revision\x18\x03 \x01(\x03R\rstartRevision\"-\n" +
 	"\x11DrainNodeResponse\x12\x18\n" +
-	"\awarning\x18\x01 \x01(\tR\awarning\"=\n" +
+	"\awarning\x18\x01 \x01(\tR\awarning\"d\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\".\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\x12%\n" +
+	"\x0estart_revision\x18\x03 \x01(\x03R\rstartRevision\".\n" +
 	"\x12RemoveNodeResponse\x12\x18\n" +
 	"\awarning\x18\x01 \x01(\tR\awarning\"\x8d\x03\n" +
 	"\x05Quota\x12&\n" +

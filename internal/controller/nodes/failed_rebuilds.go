@@ -49,7 +49,7 @@ func (r replicaReports) listServices(state copyState) (serviceKeys []string) {
 
 // checkFailedRebuilds returns an error if the named host is in service, and is the only replica that can start a service.
 // A replica of another compatibility class must boot each app, and catches up even if that fails.
-// It also fails like checkServiceCopies.
+// For a silent host the error wraps errOnlyCopy, so the removal begins once that host is dead. It also fails like checkServiceCopies.
 func (s *Service) checkFailedRebuilds(ctx context.Context, hostName string) error {
 	minCopyCount := 1
 	// In a larger cluster another host copies each shard during the drain, and hasUncopiedReplicas waits for that.
@@ -66,22 +66,26 @@ func (s *Service) checkFailedRebuilds(ctx context.Context, hostName string) erro
 	if len(serviceKeys) == 0 {
 		return nil
 	}
+	if !store.IsInService(s.store.Nodes.Get(hostName)) {
+		return fmt.Errorf("%w (they fail to boot %.1000s)", errOnlyCopy, strings.Join(serviceKeys, ", "))
+	}
 	return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(
 		"only node %q can start these services, whose apps fail to boot on its successors: %.1000s; see their logs, or drain the node first to remove it anyway",
 		hostName, strings.Join(serviceKeys, ", ")))
 }
 
-// checkServiceCopies returns the reports of the replicas of the named host's shards, if that host is in service. A replica that
+// checkServiceCopies returns the reports of the replicas of the named host's shards, if that host is in service or isSilentWithoutDrain. A replica that
 // has caught up can have missed later deploys. The error wraps errOnlyCopy if no successor of a shard has answered, or if one has
 // yet to copy a service and fewer than minCopyCount have ended their copy. A failed boot ends it, since the app may need the drain to boot.
 func (s *Service) checkServiceCopies(ctx context.Context, hostName string, minCopyCount int) (replicaReports, error) {
 	host := s.store.Nodes.Get(hostName)
-	if s.config.ListFailedRebuilds == nil || !store.IsInService(host) {
+	isSilent := isSilentWithoutDrain(host)
+	if s.config.ListFailedRebuilds == nil || (!store.IsInService(host) && !isSilent) {
 		return replicaReports{}, nil
 	}
 	var shards []*clusterv1.ShardRecord
 	for _, shard := range s.store.Shards.List() {
-		if hasCopy(host, shard) {
+		if hasCopy(host, shard) && (!isSilent || s.mayHaveSuccessor(hostName, shard)) {
 			shards = append(shards, shard)
 		}
 	}

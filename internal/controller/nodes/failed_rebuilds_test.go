@@ -2,6 +2,7 @@ package nodes
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/controller/store/storetest"
 	"cirrus.example/cirrus/internal/membership"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestRemovalKeepsTheOnlyHostThatCanStartAService(t *testing.T) {
@@ -47,7 +49,7 @@ func TestRemovalKeepsTheOnlyHostThatCanStartAService(t *testing.T) {
 			}
 			return nil, nil
 		}})
-		require.NoError(t, service.DrainNode(t.Context(), "removed", scenario.isDrained))
+		require.NoError(t, service.DrainNode(t.Context(), "removed", scenario.isDrained, 0))
 		if err := service.requestRemoval(t.Context(), "removed", false); scenario.expectedRefusal {
 			require.ErrorContains(t, err, "web.shop", "%+v", scenario)
 		}
@@ -104,7 +106,7 @@ func TestDrainAndRemovalWaitForASuccessorThatMissedADeploy(t *testing.T) {
 	require.ErrorContains(t, err, "web.shop")
 
 	result := make(chan error, 1)
-	go func() { result <- service.DrainNode(t.Context(), "source", true) }()
+	go func() { result <- service.DrainNode(t.Context(), "source", true, 0) }()
 	require.Eventually(t, func() bool { return queryCount.Load() >= 3 || len(result) > 0 }, time.Minute, time.Millisecond)
 	require.True(t, store.IsInService(s.Nodes.Get("source")))
 	hasCopied.Store(true)
@@ -121,4 +123,66 @@ func TestRemovalWaitsForAMissedDeployOnlyToKeepTwoCopies(t *testing.T) {
 	require.NoError(t, service.checkFailedRebuilds(t.Context(), "full"), "the full host has no copy to lose")
 	putHost(t, s, "spare", membership.Active)
 	require.NoError(t, service.requestRemoval(t.Context(), "source", false))
+}
+
+func TestRemovalWaitsForSuccessorsUntilASilentHostIsDead(t *testing.T) {
+	t.Parallel()
+	s := openStoreWithShard(t, &clusterv1.ShardRecord{Replicas: []string{"source", "successor"}})
+	for name, successor := range map[string]struct {
+		state                     membership.State
+		response                  *hostv1.ListFailedRebuildsResponse
+		queryError, expectedError error
+	}{
+		"complete copy": {state: membership.Active},
+		"no answer":     {state: membership.Active, queryError: context.DeadlineExceeded, expectedError: errOnlyCopy},
+		"restart":       {state: membership.Suspect, expectedError: errOnlyCopy},
+		"failed boot":   {state: membership.Active, response: &hostv1.ListFailedRebuildsResponse{ServiceKeys: []string{"web.shop"}}, expectedError: errOnlyCopy},
+		"missed deploy": {state: membership.Active, response: &hostv1.ListFailedRebuildsResponse{UncopiedServiceKeys: []string{"web.shop"}}, expectedError: errOnlyCopy},
+	} {
+		putHost(t, s, "successor", successor.state)
+		service := New(s, Config{ListFailedRebuilds: func(context.Context, string) (*hostv1.ListFailedRebuildsResponse, error) {
+			return successor.response, successor.queryError
+		}})
+		for _, state := range []membership.State{membership.Suspect, membership.Fenced} {
+			putHost(t, s, "source", state)
+			require.ErrorIs(t, service.requestRemoval(t.Context(), "source", false), successor.expectedError, "%s, source is %s", name, state)
+			require.Equal(t, successor.expectedError == nil, s.Nodes.Get("source").RemovalRequested, name)
+			require.NoError(t, service.requestRemoval(t.Context(), "source", true), name)
+		}
+		putHost(t, s, "source", membership.Dead)
+		require.NoError(t, service.requestRemoval(t.Context(), "source", false), name)
+	}
+}
+
+func newServiceWithSilentHosts(s *store.Store) *Service {
+	return New(s, Config{ListFailedRebuilds: func(context.Context, string) (*hostv1.ListFailedRebuildsResponse, error) {
+		return nil, context.DeadlineExceeded
+	}})
+}
+
+func TestWaitingRemovalFailsIfASilentHostDoesNotBecomeDead(t *testing.T) {
+	t.Parallel()
+	s := openStoreWithShard(t, &clusterv1.ShardRecord{Replicas: []string{"source", "successor"}})
+	putHost(t, s, "source", membership.Suspect)
+	service := newServiceWithSilentHosts(s)
+	service.config.Timing = membership.Timing{} // No detector runs, so the call need not wait.
+	ctx, cancel := context.WithTimeout(t.Context(), replicaCopyTimeout/5)
+	defer cancel()
+	require.ErrorIs(t, service.RemoveNode(ctx, "source", false, 0), errOnlyCopy)
+	require.NoError(t, ctx.Err())
+}
+
+func TestRemovalOfAnUnhealthyHostWaitsForItsSuccessors(t *testing.T) {
+	t.Parallel()
+	s := openStoreWithShard(t, &clusterv1.ShardRecord{Replicas: []string{"source", "successor"}})
+	service := newServiceWithSilentHosts(s)
+	require.ErrorIs(t, service.requestRemoval(t.Context(), "source", false), errOnlyCopy)
+	storetest.Put(t, s, s.Nodes, "source", &clusterv1.NodeRecord{
+		Name: "source", Role: clusterv1.NodeRole_NODE_ROLE_HOST, State: clusterv1.NodeState_NODE_STATE_ACTIVE, Problem: "the disk does not respond",
+	})
+	var violation error
+	if service.requestRemoval(t.Context(), "source", false) == nil {
+		violation = errors.New("the removal of source has begun, although no successor has answered")
+	}
+	knownbug.Expect(t, "a removal skips the check of the successors while its host is unhealthy", violation)
 }

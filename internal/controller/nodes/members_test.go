@@ -189,16 +189,16 @@ func TestDrainSurvivesRestartUntilItIsUndone(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, membership.DefaultTiming(), testShardCount)
 	host := c.startNodes(pki.RoleHost, 2)[0]
-	require.NoError(t, c.service.DrainNode(t.Context(), "host-0", true))
+	require.NoError(t, c.service.DrainNode(t.Context(), "host-0", true, 0))
 	c.waitUntil("the homes have moved", func() bool { return c.countHomes("host-1") == testShardCount })
 
 	host.stop()
 	host = c.startNode(host.config)
 	c.waitUntil("the new process drains", func() bool { return host.status.Load().Draining })
-	require.NoError(t, c.service.DrainNode(t.Context(), "host-0", false))
+	require.NoError(t, c.service.DrainNode(t.Context(), "host-0", false, 0))
 	c.waitUntil("the homes are balanced", func() bool { return c.countHomes("host-0") == testShardCount/2 })
 
-	require.Equal(t, connect.CodeNotFound, connect.CodeOf(c.service.DrainNode(t.Context(), "unknown", true)))
+	require.Equal(t, connect.CodeNotFound, connect.CodeOf(c.service.DrainNode(t.Context(), "unknown", true, 0)))
 }
 
 func TestRemovalWaitsForTheRunningHostToDeregister(t *testing.T) {
@@ -206,7 +206,7 @@ func TestRemovalWaitsForTheRunningHostToDeregister(t *testing.T) {
 	c := startTestCluster(t, membership.DefaultTiming(), testShardCount)
 	host := c.startNodes(pki.RoleHost, 2)[0]
 	result := make(chan error, 1)
-	go func() { result <- c.service.RemoveNode(t.Context(), "host-0", false) }()
+	go func() { result <- c.service.RemoveNode(t.Context(), "host-0", false, 0) }()
 	<-host.RemovalRequested()
 	require.NotEqual(t, membership.Removed, c.getRecord("host-0").State)
 

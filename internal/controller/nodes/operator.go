@@ -39,8 +39,8 @@ func (s *Service) FindOtherInService(name string) *clusterv1.NodeRecord {
 // also after a restart. With draining false it undoes that and the pending removal of a silent host,
 // and fails the calls that wait to begin a drain or removal.
 // A draining host admits nothing, so unless it is the last in service,
-// its drain begins only once each of its shards has a copy on another host. Errors have Connect codes.
-func (s *Service) DrainNode(ctx context.Context, name string, draining bool) error {
+// its drain begins only once each of its shards has a copy on another host. startRevision is for retryWhileOnlyCopy. Errors have Connect codes.
+func (s *Service) DrainNode(ctx context.Context, name string, draining bool, startRevision int64) error {
 	setDraining := func(txn *store.Transaction, record *membership.Record) error {
 		if record.State == membership.Removed {
 			return connect.NewError(connect.CodeNotFound, fmt.Errorf("node %q was removed", name))
@@ -56,7 +56,7 @@ func (s *Service) DrainNode(ctx context.Context, name string, draining bool) err
 		return nil
 	}
 	if draining {
-		err := s.retryWhileOnlyCopy(ctx, name, "drain", func(txn *store.Transaction, record *membership.Record) error {
+		err := s.retryWhileOnlyCopy(ctx, name, "drain", startRevision, func(txn *store.Transaction, record *membership.Record) error {
 			if err := s.expectSuccessors(txn, name); err != nil {
 				return err
 			}
@@ -77,19 +77,21 @@ func (s *Service) DrainNode(ctx context.Context, name string, draining bool) err
 // each of its shards has a copy on another host. A silent host is removed once its survival
 // deadline has passed. If that takes too long,
 // RemoveNode returns an error and the removal continues. isGone is the operator's word that
-// the node has stopped, for Record.RequestRemoval. Errors have Connect codes.
-func (s *Service) RemoveNode(ctx context.Context, name string, isGone bool) error {
+// the node has stopped, for Record.RequestRemoval. startRevision is for retryWhileOnlyCopy. Errors have Connect codes.
+func (s *Service) RemoveNode(ctx context.Context, name string, isGone bool, startRevision int64) error {
 	copyDeadline := time.Now().Add(replicaCopyTimeout)
-	if err := s.retryWhileOnlyCopy(ctx, name, "removal", s.newRemovalUpdate(ctx, name, isGone)); err != nil {
+	if err := s.retryWhileOnlyCopy(ctx, name, "removal", startRevision, s.newRemovalUpdate(ctx, name, isGone)); err != nil {
 		return err
 	}
 	timing := s.config.Timing
-	fenceTimeout := 2 * (timing.SuspectTimeout + timing.FenceDelay())
 	for startTime := time.Now(); ; {
 		record := wire.DecodeRecord(s.store.Nodes.Get(name))
-		state, timeout := record.State, fenceTimeout
+		state, timeout := record.State, s.computeFenceTimeout()
 		if state == membership.Removed {
 			return nil
+		}
+		if !record.RemovalRequested {
+			return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the removal of node %q was cancelled", name))
 		}
 		if state != membership.Active {
 			timeout += timing.DeathDelay()
@@ -113,13 +115,22 @@ func (s *Service) RemoveNode(ctx context.Context, name string, isGone bool) erro
 	}
 }
 
+// computeFenceTimeout returns the time within which a silent host is fenced if its witnesses answer.
+func (s *Service) computeFenceTimeout() time.Duration {
+	return 2 * (s.config.Timing.SuspectTimeout + s.config.Timing.FenceDelay())
+}
+
 // retryWhileOnlyCopy repeats updateNode while update returns errOnlyCopy, for up to replicaCopyTimeout or until
-// the node's drain is cancelled. operation names it in the error.
-func (s *Service) retryWhileOnlyCopy(ctx context.Context, name, operation string, update func(*store.Transaction, *membership.Record) error) error {
+// the node's drain is cancelled after the store revision startRevision, which is the current one if zero.
+// It fails earlier for a silent host that the witnesses do not confirm as dead. operation names the request in the error.
+func (s *Service) retryWhileOnlyCopy(ctx context.Context, name, operation string, startRevision int64, update func(*store.Transaction, *membership.Record) error) error {
 	deadline := time.Now().Add(replicaCopyTimeout)
-	startRevision, err := s.store.Sync(ctx)
+	currentRevision, err := s.store.Sync(ctx)
 	if err != nil {
 		return convertError(err)
+	}
+	if startRevision <= 0 || startRevision > currentRevision {
+		startRevision = currentRevision
 	}
 	request := func() error {
 		return s.updateNode(ctx, name, func(txn *store.Transaction, record *membership.Record) error {
@@ -135,8 +146,12 @@ func (s *Service) retryWhileOnlyCopy(ctx context.Context, name, operation string
 		})
 	}
 	err = request()
-	for errors.Is(err, errOnlyCopy) {
-		if time.Now().After(deadline) || !waitForTimeout(ctx, s.config.Timing.InspectInterval) {
+	silenceTimeout := s.computeFenceTimeout() + s.config.Timing.DeathDelay()
+	for silenceStart := time.Now(); errors.Is(err, errOnlyCopy); {
+		if !isSilentWithoutDrain(s.store.Nodes.Get(name)) {
+			silenceStart = time.Now()
+		}
+		if time.Now().After(deadline) || time.Since(silenceStart) > silenceTimeout || !waitForTimeout(ctx, s.config.Timing.InspectInterval) {
 			return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(
 				"the %s of node %q has not begun, because %w; repeat the command (to skip the copies, first stop the node with SIGTERM, or remove it with --force if it is gone)", operation, name, err))
 		}
@@ -155,9 +170,9 @@ func (s *Service) newRemovalUpdate(ctx context.Context, name string, isGone bool
 			if err := s.expectSuccessors(txn, name); err != nil {
 				return err
 			}
-		}
-		if err := s.checkFailedRebuilds(ctx, name); err != nil {
-			return err
+			if err := s.checkFailedRebuilds(ctx, name); err != nil {
+				return err
+			}
 		}
 		record.RequestRemoval(isGone)
 		return nil

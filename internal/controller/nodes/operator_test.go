@@ -27,7 +27,7 @@ func TestConcurrentRemovalsKeepOneHostAndCannotBeCancelled(t *testing.T) {
 	t.Cleanup(removals.Wait)
 	results := make(chan error, hostCount)
 	for index := range hostCount {
-		removals.Go(func() { results <- c.service.RemoveNode(t.Context(), fmt.Sprint("host-", index), false) })
+		removals.Go(func() { results <- c.service.RemoveNode(t.Context(), fmt.Sprint("host-", index), false, 0) })
 	}
 	require.ErrorIs(t, <-results, ErrLastInService, "the other calls wait for their hosts to exit")
 
@@ -35,7 +35,7 @@ func TestConcurrentRemovalsKeepOneHostAndCannotBeCancelled(t *testing.T) {
 	if !c.getRecord(removed).RemovalRequested {
 		removed = "host-1"
 	}
-	require.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(c.service.DrainNode(t.Context(), removed, false)))
+	require.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(c.service.DrainNode(t.Context(), removed, false, 0)))
 }
 
 func TestOnlyAForcedRequestDeclaresAHostOrADrainingRouterGone(t *testing.T) {
@@ -54,9 +54,9 @@ func TestOnlyAForcedRequestDeclaresAHostOrADrainingRouterGone(t *testing.T) {
 		})
 		service := New(s, Config{})
 		service.config.Timing = membership.Timing{} // No detector runs, so the call need not wait.
-		require.ErrorContains(t, service.RemoveNode(t.Context(), "node", scenario.isForced), "is not removed yet")
+		require.ErrorContains(t, service.RemoveNode(t.Context(), "node", scenario.isForced, 0), "is not removed yet")
 		require.Equal(t, scenario.expectedGone, s.Nodes.Get("node").DeclaredGone, "%+v", scenario)
-		require.NoError(t, service.DrainNode(t.Context(), "node", false))
+		require.NoError(t, service.DrainNode(t.Context(), "node", false, 0))
 		require.False(t, s.Nodes.Get("node").DeclaredGone, "a cancelled removal must not stay declared")
 	}
 }
@@ -67,10 +67,10 @@ func TestRemovedHostRunsUntilItsReplicasAreCopied(t *testing.T) {
 	c.isCopyingPaused.Store(true)
 	removed := c.startNode(c.buildNodeConfig(pki.RoleHost, "removed"))
 	c.waitUntil("the first host has all homes", func() bool { return c.countHomes("removed") == testShardCount })
-	require.NoError(t, c.service.DrainNode(t.Context(), "removed", true))
+	require.NoError(t, c.service.DrainNode(t.Context(), "removed", true, 0))
 	successor := c.startNodes(pki.RoleHost, 1)[0]
 	result := make(chan error, 1)
-	go func() { result <- c.service.RemoveNode(t.Context(), "removed", false) }()
+	go func() { result <- c.service.RemoveNode(t.Context(), "removed", false, 0) }()
 	c.waitUntil("the host drains", func() bool { return removed.status.Load().Draining })
 	select {
 	case <-removed.RemovalRequested():
@@ -96,12 +96,12 @@ func TestRemovedHostServesUntilAnotherHasACopy(t *testing.T) {
 	successor := c.startNodes(pki.RoleHost, 1)[0]
 	ctx, cancel := context.WithTimeout(t.Context(), c.timing.RenewInterval)
 	defer cancel()
-	require.Error(t, c.service.RemoveNode(ctx, "removed", false))
+	require.Error(t, c.service.RemoveNode(ctx, "removed", false, 0))
 	require.False(t, c.service.store.Nodes.Get("removed").Draining)
 	require.Equal(t, testShardCount, c.countHomes("removed"))
 
 	result := make(chan error, 1)
-	go func() { result <- c.service.RemoveNode(t.Context(), "removed", false) }()
+	go func() { result <- c.service.RemoveNode(t.Context(), "removed", false, 0) }()
 	c.isCopyingPaused.Store(false)
 	for index := range uint32(testShardCount) {
 		successor.ConfirmReplica(index)
@@ -131,14 +131,14 @@ func TestDrainedHostServesUntilAnotherHasACopy(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	result := make(chan error, 1)
-	go func() { result <- service.DrainNode(t.Context(), "source", true) }()
-	require.Error(t, service.DrainNode(ctx, "source", true))
+	go func() { result <- service.DrainNode(t.Context(), "source", true, 0) }()
+	require.Error(t, service.DrainNode(ctx, "source", true, 0))
 	require.True(t, store.IsInService(s.Nodes.Get("source")))
 
 	storetest.Put(t, s, s.Shards, store.FormatShardKey(0), &clusterv1.ShardRecord{Replicas: []string{"source", "successor"}})
 	require.NoError(t, <-result)
 	require.True(t, s.Nodes.Get("source").Draining)
-	require.NoError(t, service.DrainNode(t.Context(), "successor", true), "the last host in service waits for no copy")
+	require.NoError(t, service.DrainNode(t.Context(), "successor", true, 0), "the last host in service waits for no copy")
 	require.True(t, s.Nodes.Get("successor").Draining)
 }
 
@@ -200,16 +200,28 @@ func TestCancellationEndsTheWaitForACopy(t *testing.T) {
 	t.Parallel()
 	s := openStoreWithOneCopy(t)
 	service, otherController := New(s, Config{}), New(s, Config{})
-	for _, request := range []func(context.Context, string, bool) error{service.DrainNode, service.RemoveNode} {
+	for _, request := range []func(context.Context, string, bool, int64) error{service.DrainNode, service.RemoveNode} {
 		result := make(chan error, 1)
-		go func() { result <- request(t.Context(), "source", true) }()
+		go func() { result <- request(t.Context(), "source", true, 0) }()
 		// A cancellation that precedes the request has no effect on it.
 		require.Eventually(t, func() bool {
-			return otherController.DrainNode(t.Context(), "source", false) == nil && len(result) > 0
+			return otherController.DrainNode(t.Context(), "source", false, 0) == nil && len(result) > 0
 		}, time.Minute, 50*time.Millisecond)
 		require.ErrorContains(t, <-result, "was cancelled before it began")
 		require.True(t, store.IsInService(s.Nodes.Get("source")))
 	}
 	storetest.Put(t, s, s.Shards, store.FormatShardKey(0), &clusterv1.ShardRecord{Replicas: []string{"source", "successor"}})
-	require.NoError(t, service.DrainNode(t.Context(), "source", true))
+	require.NoError(t, service.DrainNode(t.Context(), "source", true, 0))
+}
+
+func TestCancellationEndsThePendingRemovalOfASilentHost(t *testing.T) {
+	t.Parallel()
+	s := storetest.Open(t)
+	putHost(t, s, "silent", membership.Suspect)
+	service := New(s, Config{})
+	result := make(chan error, 1)
+	go func() { result <- service.RemoveNode(t.Context(), "silent", false, 0) }()
+	require.Eventually(t, func() bool { return s.Nodes.Get("silent").RemovalRequested }, time.Minute, time.Millisecond)
+	require.NoError(t, service.DrainNode(t.Context(), "silent", false, 0))
+	require.ErrorContains(t, <-result, "was cancelled")
 }

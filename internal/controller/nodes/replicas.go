@@ -123,10 +123,23 @@ func hasCopy(host *clusterv1.NodeRecord, shard *clusterv1.ShardRecord) bool {
 	return !host.GetLacksSnapshots() && slices.Contains(shard.Replicas, host.GetName()) && !slices.Contains(shard.Joining, host.GetName())
 }
 
+// isSilentWithoutDrain reports whether host, which may be nil, is silent but not dead, and is in service again if it returns.
+func isSilentWithoutDrain(host *clusterv1.NodeRecord) bool {
+	isSilent := host.GetState() == clusterv1.NodeState_NODE_STATE_SUSPECT || host.GetState() == clusterv1.NodeState_NODE_STATE_FENCED
+	return isSilent && !host.Draining
+}
+
+// mayHaveSuccessor reports whether a replica of shard, other than the named one, is in service or may return to it.
+func (s *Service) mayHaveSuccessor(hostName string, shard *clusterv1.ShardRecord) bool {
+	return slices.ContainsFunc(shard.Replicas, func(name string) bool {
+		record := s.store.Nodes.Get(name)
+		return name != hostName && record != nil && (store.IsInService(record) || mayHostReturn(record))
+	})
+}
+
 // mayReturnWithOnlyCopy reports whether host is silent but not dead, and has the only copy of a shard that another host is copying.
 func (s *Service) mayReturnWithOnlyCopy(host *clusterv1.NodeRecord) bool {
-	isSilent := host.GetState() == clusterv1.NodeState_NODE_STATE_SUSPECT || host.GetState() == clusterv1.NodeState_NODE_STATE_FENCED
-	return isSilent && !host.Draining && slices.ContainsFunc(s.store.Shards.List(), func(shard *clusterv1.ShardRecord) bool {
+	return isSilentWithoutDrain(host) && slices.ContainsFunc(s.store.Shards.List(), func(shard *clusterv1.ShardRecord) bool {
 		return len(shard.Joining) > 0 && hasCopy(host, shard) && s.findSuccessor(host.Name, shard) == nil
 	})
 }

@@ -29,8 +29,8 @@ const (
 
 // ListNodes returns the nodes that have not been removed.
 func (s *Server) ListNodes(ctx context.Context, _ *cirrusv1.ListNodesRequest) (*cirrusv1.ListNodesResponse, error) {
-	shardCount := int32(s.getCluster().ShardCount)
-	response := &cirrusv1.ListNodesResponse{Nodes: s.describeNodes(ctx), ShardCount: shardCount, UnavailableShardCount: shardCount}
+	shardCount, revision := int32(s.getCluster().ShardCount), s.Store.GetRevision()
+	response := &cirrusv1.ListNodesResponse{Nodes: s.describeNodes(ctx), ShardCount: shardCount, UnavailableShardCount: shardCount, StoreRevision: revision}
 	homeCounts, replicaCounts := map[string]int32{}, map[string]int32{}
 	for _, shard := range s.Store.Shards.List() {
 		homeCounts[shard.Home]++
@@ -119,7 +119,7 @@ func (s *Server) DrainNode(ctx context.Context, request *cirrusv1.DrainNodeReque
 	if isFound, err := s.Announcer.DrainNode(ctx, request.Name, !request.Cancel); isFound || err != nil {
 		return &cirrusv1.DrainNodeResponse{}, err
 	}
-	err := s.Members.DrainNode(ctx, request.Name, !request.Cancel)
+	err := s.Members.DrainNode(ctx, request.Name, !request.Cancel, request.StartRevision)
 	if request.Cancel {
 		return &cirrusv1.DrainNodeResponse{}, err
 	}
@@ -154,7 +154,7 @@ func (s *Server) removeNode(ctx context.Context, request *cirrusv1.RemoveNodeReq
 		return &cirrusv1.RemoveNodeResponse{}, s.Store.ExtendRemoval(ctx, request.Name)
 	}
 	warning := s.describeOutageWithout(request.Name)
-	err := s.Members.RemoveNode(ctx, request.Name, request.Force)
+	err := s.Members.RemoveNode(ctx, request.Name, request.Force, request.StartRevision)
 	if errors.Is(err, nodes.ErrLastInService) {
 		return nil, rpcerror.NewFailedPrecondition("%s; join another one first, or drain %q to remove it anyway", s.describeOutageWithout(request.Name), request.Name)
 	}

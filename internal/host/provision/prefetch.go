@@ -28,6 +28,8 @@ type prefetchQueue struct {
 	retries     map[string]*prefetchRetry
 	// firstAttempts holds the services that are queued or in progress, and are not in retries.
 	firstAttempts map[string]bool
+	// attemptCounts has, by service, the number of attempts that are queued or in progress. Each deploy adds one.
+	attemptCounts map[string]int
 }
 
 type prefetchRetry struct {
@@ -63,6 +65,10 @@ func (p *Provisioner) enqueuePrefetch(serviceKeys ...string) {
 		if queue.retries[serviceKey] == nil {
 			queue.firstAttempts[serviceKey] = true
 		}
+		if queue.attemptCounts == nil {
+			queue.attemptCounts = map[string]int{}
+		}
+		queue.attemptCounts[serviceKey]++
 		priority := 1
 		if _, shard := p.config.Catalog.FindService(serviceKey); p.config.Catalog.IsHome(shard) {
 			priority = 0
@@ -172,7 +178,7 @@ func (p *Provisioner) ListMissingServices() (failedKeys, uncopiedKeys []string) 
 func (q *prefetchQueue) listServices() []string {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return slices.AppendSeq(slices.Collect(maps.Keys(q.retries)), maps.Keys(q.firstAttempts))
+	return slices.AppendSeq(slices.Collect(maps.Keys(q.retries)), maps.Keys(q.attemptCounts))
 }
 
 // listUnusableSnapshots returns the snapshot keys of a replicated service's revisions that have traffic, and lack the snapshot or the artifact.
@@ -203,6 +209,14 @@ func (p *Provisioner) scheduleRetry(serviceKey string, isSnapshotPending bool, e
 	delete(queue.firstAttempts, serviceKey)
 	if len(queue.firstAttempts) == 0 {
 		queue.firstAttempts = nil
+	}
+	if queue.attemptCounts[serviceKey] > 1 {
+		queue.attemptCounts[serviceKey]--
+	} else {
+		delete(queue.attemptCounts, serviceKey)
+	}
+	if len(queue.attemptCounts) == 0 {
+		queue.attemptCounts = nil
 	}
 	backoff := minPrefetchBackoff
 	if previous := queue.retries[serviceKey]; previous != nil {

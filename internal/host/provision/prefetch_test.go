@@ -188,3 +188,13 @@ func TestServiceIsListedAsUncopiedWhileTheDiskIsFull(t *testing.T) {
 	require.Eventually(t, func() bool { return !provisioner.HasPendingSnapshots() }, time.Minute, time.Millisecond)
 	requireMissingServices(t, provisioner, nil, nil)
 }
+
+func TestQueuedDeployIsListedAsUncopiedAfterAnEarlierAttemptSucceeds(t *testing.T) {
+	provisioner := newTestCluster(t).addHost("a", &fakedriver.Driver{})
+	provisioner.prefetchQueue.workerCount = prefetchWorkerCount // The test acts as the worker.
+	provisioner.enqueuePrefetch("web")
+	serviceKey := provisioner.prefetchQueue.takeNext()
+	provisioner.enqueuePrefetch("web")
+	provisioner.scheduleRetry(serviceKey, false, nil)
+	requireMissingServices(t, provisioner, nil, []string{"web"})
+}
