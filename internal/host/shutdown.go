@@ -29,9 +29,11 @@ func (h *host) shutDown(ctx context.Context, isGraceful bool) {
 	suspendedStops.Wait()
 	h.logs.Flush()
 	if isGraceful {
+		// A removed host never restarts, so its last report needs the time to try each controller.
+		reportError := h.reportUsage(ctx)
 		ctx, cancel := context.WithTimeout(ctx, deregisterTimeout)
 		defer cancel()
-		if err := errors.Join(h.reportUsage(ctx), h.agent.Deregister(ctx)); err != nil {
+		if err := errors.Join(reportError, h.agent.Deregister(ctx)); err != nil {
 			slog.Warn("no controller has recorded the shutdown", "error", err)
 		}
 	}
