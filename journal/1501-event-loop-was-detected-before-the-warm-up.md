@@ -4,7 +4,7 @@
 
 **Cause.** `detectEventLoop` ran before the warm-up, and so did not describe the saved processes.
 
-**Fix.** It runs after the warm-up.
+**Fix.** Its check of the processes runs again after the warm-up. The first fix moved the scan of scripts there too, which caused [1650](1650-snapshot-in-the-middle-of-a-task.md).
 
 **Test.** `TestServerThatAWarmUpRequestStartsRulesOutAnEventLoop`.
 

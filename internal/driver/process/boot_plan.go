@@ -48,7 +48,7 @@ type bootPlan struct {
 	FootprintBytes int64
 	// IsForkingServer is the result of detectForkingServer.
 	IsForkingServer bool
-	// HasEventLoop is the result of detectEventLoop.
+	// HasEventLoop is the result of detectEventLoop and mayLimitConnections.
 	HasEventLoop bool
 }
 

@@ -27,10 +27,9 @@ var (
 )
 
 // detectEventLoop reports whether each process with a socket runs uvicorn's command without a limit, or Node
-// without connectionLimitProperty in its command line or a script of artifactDirectory. It misses a renamed executable.
+// without connectionLimitProperty in its command line. Node also needs mayLimitConnections. It misses a renamed executable.
 // In other servers, an idle connection may occupy a worker.
-func (i *instance) detectEventLoop(ctx context.Context, artifactDirectory string) (isEligible bool) {
-	hasNode := false
+func (i *instance) detectEventLoop() (isEligible, hasNode bool) {
 	visitProcesses(i.sandbox, func(process appProcess) bool {
 		if !process.hasSocket() {
 			return true
@@ -44,7 +43,7 @@ func (i *instance) detectEventLoop(ctx context.Context, artifactDirectory string
 		}
 		return isEligible
 	})
-	return isEligible && (!hasNode || !mayLimitConnections(ctx, os.DirFS(artifactDirectory)))
+	return isEligible, hasNode
 }
 
 func (p appProcess) isUnlimitedUvicorn(command string) bool {

@@ -3,6 +3,9 @@
 package process
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -51,4 +54,25 @@ func TestServerThatAWarmUpRequestStartsRulesOutAnEventLoop(t *testing.T) {
 	d := startDriver(t, Config{})
 	spec := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"node", "-e", script}, WarmupPaths: []string{"/"}})
 	require.False(t, restoreSnapshot(t, d, spec).HasEventLoop())
+}
+
+// The scan of a large artifact takes seconds. A task that starts after the last wait for quiescence would be saved in progress.
+func TestScriptsAreScannedBeforeTheWarmUp(t *testing.T) {
+	t.Parallel()
+	const script = `http.createServer((_, response) => {
+		console.log("request");
+		setTimeout(() => response.end(), 200);
+	}).listen(8080)`
+	d, directory := startDriver(t, Config{}), writeArtifact(t, "node", map[string]string{"unused.js": connectionLimitProperty})
+	scriptPath := filepath.Join(directory, "unused.js")
+	spec := buildSnapshot(t, d, driver.BuildSpec{
+		ArtifactDirectory: directory, Command: []string{"node", "-e", script}, WarmupPaths: []string{"/"},
+		Log: func(chunk []byte) {
+			if bytes.Contains(chunk, []byte("request")) {
+				_ = os.Remove(scriptPath) // fails after the first request
+			}
+		},
+	})
+	require.NoFileExists(t, scriptPath)
+	require.False(t, restoreSnapshot(t, d, spec).HasEventLoop(), "the scan missed a script that existed until the warm-up")
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"cirrus.example/cirrus/internal/driver"
@@ -45,10 +46,14 @@ func (b *build) prepareApp(ctx context.Context, app *instance) error {
 		return err
 	}
 	b.hasBootTraffic = app.sandbox.ReadEgressActivity().EventCount > 0 // The first boot has a new network namespace.
+	// The scan can take seconds, so it precedes the last wait for quiescence: a task that starts after that wait is saved in progress.
+	wasEligible, hadNode := app.detectEventLoop()
+	wasEligible = wasEligible && (!hadNode || !mayLimitConnections(ctx, os.DirFS(b.spec.ArtifactDirectory)))
 	if err := b.warmUpUntilQuiescent(ctx, app); err != nil {
 		return err
 	}
-	b.plan.HasEventLoop = app.detectEventLoop(ctx, b.spec.ArtifactDirectory) // A warm-up request may start another server.
+	isEligible, hasNode := app.detectEventLoop() // A warm-up request may start another server.
+	b.plan.HasEventLoop = wasEligible && isEligible && (hadNode || !hasNode)
 	return nil
 }
 
