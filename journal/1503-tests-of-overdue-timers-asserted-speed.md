@@ -4,8 +4,10 @@
 
 **Cause.** Two tests required a renewed token, although a wake waits only 3 s and a renewal can take longer under overload. The known-bug case needed its request to arrive within a sleep of 10 s.
 
-**Fix.** An expired token is accepted only after a wake of at least the documented 3 s, which the test states separately from `overdueWorkTimeout`. The known-bug case sleeps for 600 s.
+**Fix.** A case is repeated, for at most five wakes, if its token is expired after a wake of at least the documented 3 s, which the test states separately from `overdueWorkTimeout`. One wake must have a renewed token. The known-bug case sleeps for 600 s.
+
+**Failed attempt.** The first version accepted an expired token after any wake of 3 s, so a slow restore without the wait passed.
 
 **Tests.** `TestFirstRequestFollowsTheWorkOfOverdueTimers`, `TestWakeWaitsForAShortStepOfAThreadThatWasSavedJustBeforeItsRun`.
 
-**Cost.** A case whose wake takes 3 s for another reason checks nothing in that run.
+**Cost.** Five consecutive renewals of over 3 s still fail a case.

@@ -5,7 +5,6 @@ package process
 import (
 	"context"
 	"errors"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -27,29 +26,33 @@ func TestFirstRequestFollowsTheWorkOfOverdueTimers(t *testing.T) {
 	for _, command := range []string{"python3 app.py network", "python3 app.py compute", "python3 app.py sleep", "python3 app.py event", "python3 app.py one-second", "python3 app.py long-sleep", "node server.js network", "node server.js file", "node server.js pool", "node server.js child"} {
 		for _, mode := range []driver.StartMode{driver.StartClone, driver.StartBoot} {
 			t.Run(command+" "+string(mode), func(t *testing.T) {
-				app := &statefulApp{T: t, driver: d, spec: buildSnapshot(t, d, driver.BuildSpec{
-					ArtifactDirectory: directory, Command: strings.Fields(command), Environment: []string{"DATABASE_ADDRESS=" + databaseAddress},
-					StartMode: mode, BootReason: "stored reason",
-				})}
-				const timeAsleep = int64(2 * time.Hour)
-				if mode == driver.StartClone {
-					app.spec.Snapshot.(*snapshot).metadata.Realtime -= timeAsleep
+				wakeApp := func() (driver.Instance, time.Time) {
+					app := &statefulApp{T: t, driver: d, spec: buildSnapshot(t, d, driver.BuildSpec{
+						ArtifactDirectory: directory, Command: strings.Fields(command), Environment: []string{"DATABASE_ADDRESS=" + databaseAddress},
+						StartMode: mode, BootReason: "stored reason",
+					})}
+					const timeAsleep = int64(2 * time.Hour)
+					if mode == driver.StartClone {
+						app.spec.Snapshot.(*snapshot).metadata.Realtime -= timeAsleep
+					}
+					wakeTime := time.Now()
+					app.instance = restoreSnapshot(t, d, app.spec).(driver.Suspender)
+					if mode == driver.StartBoot {
+						suspended := app.suspendInstance().(*suspendedInstance)
+						suspended.snapshot.metadata.Realtime -= timeAsleep
+						wakeTime = time.Now()
+						app.resumeInstance(suspended)
+					}
+					return app.instance, wakeTime
 				}
-				wakeTime := time.Now()
-				app.instance = restoreSnapshot(t, d, app.spec).(driver.Suspender)
-				if mode == driver.StartBoot {
-					suspended := app.suspendInstance().(*suspendedInstance)
-					suspended.snapshot.metadata.Realtime -= timeAsleep
-					wakeTime = time.Now()
-					app.resumeInstance(suspended)
-				}
-				defer app.instance.Stop(0)
 				if !strings.HasSuffix(command, "long-sleep") {
-					require.NoError(t, checkRenewal(t, app.instance, wakeTime))
+					requireRenewal(t, wakeApp)
 					return
 				}
+				app, _ := wakeApp()
+				defer app.Stop(0)
 				var violation error
-				if callApp(t, app.instance, "/", "") == "0" {
+				if callApp(t, app, "/", "") == "0" {
 					violation = errors.New("the first request saw the expired token")
 				}
 				knownbug.Expect(t, "a first request overtakes an overdue task that sleeps for long between its steps", violation)
@@ -58,15 +61,22 @@ func TestFirstRequestFollowsTheWorkOfOverdueTimers(t *testing.T) {
 	}
 }
 
-// checkRenewal sends the first request of a wake that began at wakeTime. An expired token
-// is correct only after the documented wait, which a renewal can exceed on an overloaded machine.
-func checkRenewal(t *testing.T, app driver.Instance, wakeTime time.Time) error {
-	const documentedTimeout = 3 * time.Second
-	wakeDuration := time.Since(wakeTime)
-	if callApp(t, app, "/", "") == "0" && wakeDuration < documentedTimeout {
-		return fmt.Errorf("the first request saw the expired token after a wake of %s", wakeDuration)
+// requireRenewal requires that a wake's first request sees a renewed token. It calls wakeApp again only
+// after a wake that lasted for the documented wait, which a renewal can exceed on an overloaded machine.
+func requireRenewal(t *testing.T, wakeApp func() (app driver.Instance, wakeTime time.Time)) {
+	t.Helper()
+	const documentedTimeout, maxAttemptCount = 3 * time.Second, 5
+	for range maxAttemptCount {
+		app, wakeTime := wakeApp()
+		wakeDuration := time.Since(wakeTime)
+		token := callApp(t, app, "/", "")
+		app.Stop(0)
+		if token != "0" {
+			return
+		}
+		require.GreaterOrEqual(t, wakeDuration, documentedTimeout, "the first request saw the expired token")
 	}
-	return nil
+	t.Fatalf("the first request saw the expired token in each of %d wakes", maxAttemptCount)
 }
 
 // buildOverdueApp returns a snapshot of the renewal app whose timer is overdue in each clone.
@@ -150,18 +160,20 @@ func TestEndlessStepsShortenNoLaterWait(t *testing.T) {
 func TestWakeWaitsForAShortStepOfAThreadThatWasSavedJustBeforeItsRun(t *testing.T) {
 	t.Parallel()
 	d := startDriver(t, Config{})
-	spec := buildSnapshot(t, d, driver.BuildSpec{
-		ArtifactDirectory: copyTestApp(t, "renewal", "true"), Command: []string{"python3", "app.py", "short-sleep"}, StartMode: driver.StartClone,
+	requireRenewal(t, func() (driver.Instance, time.Time) {
+		spec := buildSnapshot(t, d, driver.BuildSpec{
+			ArtifactDirectory: copyTestApp(t, "renewal", "true"), Command: []string{"python3", "app.py", "short-sleep"}, StartMode: driver.StartClone,
+		})
+		source := spec.Snapshot.(*snapshot)
+		source.metadata.Realtime -= int64(2 * time.Hour)
+		sleeps := source.metadata.Summary().Sleeps
+		require.NotEmpty(t, sleeps)
+		for index := range sleeps {
+			sleeps[index].Remaining = time.Millisecond
+		}
+		wakeTime := time.Now()
+		return restoreSnapshot(t, d, spec), wakeTime
 	})
-	source := spec.Snapshot.(*snapshot)
-	source.metadata.Realtime -= int64(2 * time.Hour)
-	sleeps := source.metadata.Summary().Sleeps
-	require.NotEmpty(t, sleeps)
-	for index := range sleeps {
-		sleeps[index].Remaining = time.Millisecond
-	}
-	wakeTime := time.Now()
-	require.NoError(t, checkRenewal(t, restoreSnapshot(t, d, spec), wakeTime))
 }
 
 func TestSleepThatAResumeOmitsCountsAfterTheNextOne(t *testing.T) {
