@@ -54,8 +54,5 @@ func TestClonesShareNoMACAddressOfTheirBoot(t *testing.T) {
 		return nil
 	}
 	require.NoError(t, comparePrefixes(buildApp("int("+readMACAddress+", 16) or os.urandom(6)")))
-	require.NoError(t, comparePrefixes(buildApp(readMACAddress)))
-	const readInNativeCode = `[request := (ctypes := __import__("ctypes")).create_string_buffer(b"lo", 40), handle := __import__("socket").socket(),
-		ctypes.CDLL(None).ioctl(handle.fileno(), 0x8927, request)][0].raw[18:24].hex()`
-	knownbug.Expect(t, "clones share an identifier that native code derives from the MAC address", comparePrefixes(buildApp(readInNativeCode)))
+	knownbug.Expect(t, "clones share an identifier that they derive from the MAC address", comparePrefixes(buildApp(readMACAddress)))
 }

@@ -76,8 +76,6 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 		"Python prefix from OpenSSL":    {runPython("from ssl import RAND_bytes; prefix = RAND_bytes(8)", "prefix"), `"<string>" called "_ssl.RAND_bytes"`, ""},
 		"Python prefix from _ssl":       {runPython("import _ssl; prefix = _ssl.RAND_bytes(8)", "prefix"), `"_ssl.RAND_bytes"`, ""},
 		"Python OpenSSL in a request":   {runPython("import ssl; ssl.create_default_context()", "ssl.RAND_bytes(8)"), "", ""},
-		"Python prefix from a device":   {runPython(`prefix = open("/dev/urandom", "rb").read(8)`, "prefix"), `"open(/dev/urandom)"`, ""},
-		"Python path of a device":       {runPython(`import pathlib; prefix = os.read(os.open(pathlib.Path("/dev/random"), 0), 8)`, "prefix"), `"open(/dev/random)"`, ""},
 		"Python device in a request":    {runPython("", `open(b"/dev/urandom", "rb").read(8)`), "", ""},
 		"Node prefix from a device":     {runNode(`const a = Buffer.alloc(8); fs.readSync(fs.openSync("/dev/urandom"), a)`, `a.toString("hex")`), `"open(/dev/urandom)"`, ""},
 		"Node stream of a device":       {runNode(`const a = events.once(fs.createReadStream("/dev/urandom", { end: 7, encoding: "hex" }), "data")`, "await a"), `"open(/dev/urandom)"`, ""},
@@ -211,16 +209,45 @@ func TestVirtualThreadsAreReseededOrSelectBoot(t *testing.T) {
 }
 
 func TestGeneratorInTheAppsOwnCodeRepeatsNoValue(t *testing.T) {
+	d := startDriver(t)
+	for _, seed := range []string{"time.time_ns()", `int.from_bytes(open("/dev/urandom", "rb").read(8), "big")`} {
+		spec := prepareApp(t, app{directory: "hazards", command: "python3 server.py"})
+		spec.StartMode = driver.StartAuto
+		spec.Environment = append(spec.Environment, "BOOT=import itertools, time; counter = itertools.count("+seed+")", "VALUE=next(counter)")
+		built := buildSnapshot(t, d, spec)
+		first, _ := wakeApp(t, d, built)
+		var violation error
+		if second, _ := wakeApp(t, d, built); first == second {
+			violation = fmt.Errorf("two instances returned %s", first)
+		}
+		knownbug.Expect(t, "clones repeat the values of an unrecognized generator with the seed "+seed, violation)
+	}
+}
+
+// An audit hook would run bytecode in each call of id, where the interpreter can switch threads.
+func TestPythonPreloadKeepsNativeIterationAtomic(t *testing.T) {
+	const boot = `
+import threading
+sessions = dict.fromkeys(range(200_000))
+def iterate_during_writes():
+    stop_event = threading.Event()
+    def add_sessions():
+        while not stop_event.wait(0.001):
+            sessions[len(sessions)] = None
+    threading.Thread(target=add_sessions).start()
+    try:
+        for _ in range(20):
+            set(map(id, sessions.values()))
+    except RuntimeError as error:
+        return error
+    finally:
+        stop_event.set()
+    return "atomic"`
 	d, spec := startDriver(t), prepareApp(t, app{directory: "hazards", command: "python3 server.py"})
 	spec.StartMode = driver.StartAuto
-	spec.Environment = append(spec.Environment, "BOOT=import itertools, time; counter = itertools.count(time.time_ns())", "VALUE=next(counter)")
-	built := buildSnapshot(t, d, spec)
-	first, _ := wakeApp(t, d, built)
-	var violation error
-	if second, _ := wakeApp(t, d, built); first == second {
-		violation = fmt.Errorf("two instances returned %s", first)
-	}
-	knownbug.Expect(t, "clones repeat the values of an unrecognized generator", violation)
+	spec.Environment = append(spec.Environment, "BOOT="+boot, "VALUE=iterate_during_writes()")
+	body, _ := wakeApp(t, d, buildSnapshot(t, d, spec))
+	require.Equal(t, "atomic", body)
 }
 
 func TestPythonPreloadIsTransparent(t *testing.T) {

@@ -1,4 +1,4 @@
-"""Records the first call of a random function of os or ssl, use of a random device, or read of a MAC address, for the host to find in memory.
+"""Records the first call of a random function of os or ssl, for the host to find in memory.
 
 The result may be a pool, a seed or a prefix of identifiers, which all clones would share.
 Every Python process of an instance may load this file, so it imports only modules that site has loaded.
@@ -10,7 +10,7 @@ import sys
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from types import FrameType, ModuleType
-    from typing import Any, Callable, Optional, Tuple
+    from typing import Any, Callable, Optional
 
 # These pass the bytes on to their caller.
 FORWARDING_MODULES = {"random", "secrets", "uuid"}
@@ -59,22 +59,6 @@ def track_functions(module: "ModuleType", *names: str) -> None:
 
 def track_ssl_functions(module: "ModuleType") -> None:
     track_functions(module, "RAND_bytes", "RAND_pseudo_bytes")
-
-
-def record_audit_event(event: str, arguments: "Tuple[Any, ...]") -> None:
-    """Runs for each audited operation, such as id(), and even after the interpreter's exit has cleared the global names."""
-    if event == "open":
-        # Comparing a bytes path with a string can raise BytesWarning.
-        if not arguments or arguments[0].__class__ is not "".__class__ or arguments[0] not in ("/dev/urandom", "/dev/random"):
-            return
-        call = "open(" + arguments[0] + ")"
-    elif event == "fcntl.ioctl" and arguments[1:2] == (0x8927,):
-        call = "ioctl(SIOCGIFHWADDR)"
-    else:
-        return
-    if TrackedFunction is not None and not TrackedFunction.has_call:
-        add_record("call " + call)
-        TrackedFunction.has_call = True
 
 
 def assign_private_generator(module: "ModuleType") -> None:
@@ -138,8 +122,6 @@ def install_tracker() -> None:
     for name in {"_ssl", "ssl"} & sys.modules.keys():
         track_ssl_functions(sys.modules[name])
     sys.meta_path.insert(0, PatchingImportHook())
-    if hasattr(sys, "addaudithook"):  # since 3.8
-        sys.addaudithook(record_audit_event)
     add_record("tracked 0")
 
 
