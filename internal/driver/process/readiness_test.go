@@ -1,0 +1,29 @@
+//go:build linux
+
+package process
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/test/harness/knownbug"
+)
+
+func TestBootDoesNotWaitForTheCloseOfAnAcceptedProbe(t *testing.T) {
+	t.Parallel()
+	// Like Hypercorn, the server keeps a connection open after an end-of-file without a request.
+	const script = `net.createServer({ allowHalfOpen: true }, (socket) => {
+		socket.on("error", () => {}).once("data", () => socket.end("HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n"));
+	}).listen(8080)`
+	d := startDriver(t, Config{})
+	spec := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"node", "-e", script}, StartMode: driver.StartBoot})
+	startTime := time.Now()
+	callApp(t, restoreSnapshot(t, d, spec), "/", "")
+	var violation error
+	if bootDuration := time.Since(startTime); bootDuration >= acceptTimeout {
+		violation = fmt.Errorf("the boot took %s, at least the acceptTimeout of %s", bootDuration, acceptTimeout)
+	}
+	knownbug.Expect(t, "a boot waits until the app closes the probe's connection", violation)
+}
