@@ -4,7 +4,9 @@
 
 **Cause.** A discard mapped new memory with only the old protection. A copy repeated only the three flags that a restore keeps.
 
-**Fix.** A copy repeats locks and hints too. A discard keeps `MADV_DONTFORK` and locks, and leaves a locked area to the kernel's refusal. It finds a lock with `msync(MS_INVALIDATE)`, and `MADV_DONTFORK` by whether `MADV_DOFORK` on a discarded page divides the area. It reads `smaps` only for a locked area or one of a single page.
+**Fix.** A copy repeats locks and hints too. A discard keeps locks, and leaves a locked area to the kernel's refusal. It finds a lock with `msync(MS_INVALIDATE)`, and reads `smaps` only for a locked area.
+
+**Open.** A discard of unlocked memory still clears `MADV_DONTFORK`. A probe for that flag had a race, and [1671](1671-discard-set-a-false-dontfork.md) removed it.
 
 **Rejected, not built.** Reading `smaps` at each discard walks all page tables, and a garbage collector discards many small ranges.
 
@@ -12,4 +14,4 @@
 
 **Test.** `TestStateSurvivesRestore`: `advice_after_discard`, `lock_after_mremap` and `discard_of_locked_memory`.
 
-**Cost.** The first discard of a range takes two or three more injected calls and one more lookup for each area. Before Linux 6.11, that lookup reads `maps`. On a loaded machine, 500 discards of 8 KiB in a clone took 204, 210 and 439 µs each, against 90, 129 and 413 µs before.
+**Cost.** The first discard of a range takes one more injected call for each area. On a loaded machine, 500 discards of 8 KiB in a clone took 204, 210 and 439 µs each, against 90, 129 and 413 µs before.

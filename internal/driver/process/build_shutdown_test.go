@@ -114,6 +114,7 @@ def pre_fork(arbiter, worker):
 `
 
 const (
+	gunicornPauseDuration  = 4 * time.Second // exceeds --timeout
 	gunicorn25Command      = "python3 -m gunicorn"
 	syncWorkerArguments    = " wsgiref.simple_server:demo_app"
 	uvicornWorkerArguments = " --worker-class uvicorn.workers.UvicornWorker app:app"
@@ -121,6 +122,16 @@ const (
 
 // runSlowCheckpoint returns an error if the gunicorn of command aborts a worker after the checkpoint of its boot.
 func runSlowCheckpoint(t *testing.T, d *Driver, command string) error {
+	return runPausedGunicorn(t, d, command, func(b *build, app *instance) {
+		require.NoError(t, b.saveCheckpoint(t.Context(), app.sandbox, nil, func(context.Context, []checkpoint.StoppedProcess) ([]image.Patch, error) {
+			time.Sleep(gunicornPauseDuration)
+			return nil, nil
+		}))
+	})
+}
+
+// runPausedGunicorn returns an error if the gunicorn of command aborts a worker after pauseApp.
+func runPausedGunicorn(t *testing.T, d *Driver, command string, pauseApp func(*build, *instance)) error {
 	pool, err := d.getPool()
 	require.NoError(t, err)
 	directory := writeArtifact(t, "gunicorn", map[string]string{"gunicorn.conf.py": arbiterConfig, "app.py": `
@@ -140,10 +151,7 @@ async def app(scope, receive, send):
 		t.Skip("the machine stalled for longer than --timeout during the boot")
 	}
 	require.NoError(t, err)
-	require.NoError(t, b.saveCheckpoint(t.Context(), app.sandbox, nil, func(context.Context, []checkpoint.StoppedProcess) ([]image.Patch, error) {
-		time.Sleep(4 * time.Second) // The app stays paused for longer than --timeout.
-		return nil, nil
-	}))
+	pauseApp(b, app)
 	require.Eventually(t, func() bool { return strings.Contains(b.output.String(), "heartbeats checked") }, testTimeout, 10*time.Millisecond)
 	b.stopInstance(app)
 	b.waitForStops()
@@ -173,5 +181,22 @@ func TestWorkerThatCountsTicksSurvivesASlowCheckpoint(t *testing.T) {
 	d := startDriver(t, Config{})
 	knownbug.ExpectInAnyAttempt(t, "gunicorn 25 aborts uvicorn's workers after a checkpoint", func() error {
 		return runSlowCheckpoint(t, d, gunicorn25Command+uvicornWorkerArguments)
+	})
+}
+
+func TestGunicornAbortsNoWorkerAfterAnAbortedSuspension(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	spec := driver.SuspendSpec{Admit: func(driver.SuspensionCost) error {
+		time.Sleep(gunicornPauseDuration)
+		return driver.ErrSuspensionAborted
+	}}
+	knownbug.ExpectInAnyAttempt(t, "gunicorn aborts its workers after an aborted suspension", func() error {
+		return runPausedGunicorn(t, d, "gunicorn"+uvicornWorkerArguments, func(_ *build, app *instance) {
+			require.Eventually(t, func() bool { // Suspend fails earlier while the app is busy.
+				_, err := app.Suspend(t.Context(), spec)
+				return errors.Is(err, driver.ErrSuspensionAborted)
+			}, testTimeout, pollInterval)
+		})
 	})
 }

@@ -149,8 +149,6 @@ func (s *suspension) saveInstance() (err error) {
 		Project:            s.instance.origin.spec.Project,
 		ScratchDirectories: []string{rootfs.ScratchDirectory},
 		PauseGuard:         box.PauseGuard,
-		IsGuardBusy:        box.IsGuardBusy,
-		BeforeParentsRun:   box.RenewHeartbeatFiles,
 		WhileStopped:       s.inspectStoppedApp,
 		WriteAttachment:    s.writeAttachment,
 		Suspension:         options,

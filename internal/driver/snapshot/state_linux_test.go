@@ -35,7 +35,7 @@ func TestStateSurvivesRestore(t *testing.T) {
 		"fifo_without_writer", "unnamed_file", "disarmed_watch", "mapping_lock", "scratch_mode", "advice_after_mremap",
 		"task_files", "execution_seal", "many_descriptors", "mremap_near_limits",
 		"mremap_of_read_only_memory", "reader_during_mremap_in_place",
-		"advice_after_discard", "lock_after_mremap", "discard_of_locked_memory",
+		"advice_after_discard", "lock_after_mremap", "discard_of_locked_memory", "discard_beside_changing_flags",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -67,7 +67,7 @@ type Options struct {
 	PauseGuard func() (resume func())
 	// IsGuardBusy is IsBusy of that guard.
 	IsGuardBusy func() bool
-	// BeforeParentsRun, if set, runs before each stage but the first when the app continues in stages.
+	// BeforeParentsRun, if set, runs before each stage but the first when LeavesRunning resumes the app in stages.
 	BeforeParentsRun func()
 	// WhileStopped, if set, runs before memory is saved. Every restore applies
 	// the patches that it returns.

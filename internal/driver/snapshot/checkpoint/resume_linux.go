@@ -14,11 +14,12 @@ import (
 // is like a period of CPU throttling, which every supervisor has to tolerate.
 const minStagedPause = 100 * time.Millisecond
 
-// resumeTree lets the app run. As in a restore, a parent resumes when its
+// resumeTree lets the app run. With LeavesRunning, as in a restore, a parent resumes when its
 // children are idle, so that a supervisor does not take the pause for their hang.
+// An aborted suspension resumes all processes at once, because a request may be waiting.
 func (s *saver) resumeTree() {
 	var tree image.State
-	if !s.stopTime.IsZero() && time.Since(s.stopTime) >= minStagedPause {
+	if s.LeavesRunning && !s.stopTime.IsZero() && time.Since(s.stopTime) >= minStagedPause {
 		for _, p := range s.processes {
 			tree.Processes = append(tree.Processes, image.Process{PID: p.PID, ParentPID: p.ParentPID, Zombie: p.Zombie})
 		}

@@ -653,23 +653,64 @@ def map_nonzero_pages(page_count):
     return memory
 
 
-def check_advice_after_discard():
+def check_advice_after_discard(is_excluded=False):
     page_count, discarded_ranges = 12, [(0, 1), (2, 1), (1, 1), (5, 2), (4, 4), (10, 2)]
-    plain, excluded, excluded_later, included_later, huge = buffers = [map_nonzero_pages(page_count) for _ in range(5)]
-    excluded.madvise(mmap.MADV_DONTFORK)
-    included_later.madvise(mmap.MADV_DONTFORK)
+    advice, opposite = (mmap.MADV_DONTFORK, mmap.MADV_DOFORK) if is_excluded else (mmap.MADV_DOFORK, mmap.MADV_DONTFORK)
+    unchanged, changed_later, huge = buffers = [map_nonzero_pages(page_count) for _ in range(3)]
+    unchanged.madvise(advice)
+    changed_later.madvise(opposite)
+    huge.madvise(advice)
     get_errno(huge.madvise, mmap.MADV_HUGEPAGE)  # fails without CONFIG_TRANSPARENT_HUGEPAGE
     yield
-    excluded_later.madvise(mmap.MADV_DONTFORK)
-    included_later.madvise(mmap.MADV_DOFORK)
+    changed_later.madvise(advice)
     for memory in buffers:
         for index, count in discarded_ranges:
             memory.madvise(mmap.MADV_DONTNEED, index * mmap.PAGESIZE, count * mmap.PAGESIZE)
-    for memory, expected in (plain, False), (excluded, True), (excluded_later, True), (included_later, False), (huge, False):
-        is_excluded = ["dc" in read_area_flags(memory, index) for index in range(page_count)]
-        assert is_excluded == [expected] * page_count, is_excluded
+    for memory in buffers:
+        if any(("dc" in read_area_flags(memory, index)) != is_excluded for index in range(page_count)):
+            yield "MADV_DONTFORK changed"
         memory.resize(1 << 20)
         assert memory[::mmap.PAGESIZE].rstrip(b"\0") == b"\0\0\0x\0\0\0\0xx"
+
+
+def check_fork_exclusion_after_discard():
+    yield from check_advice_after_discard(is_excluded=True)
+
+
+def check_discard_beside_changing_flags():
+    page_indexes = range(0, 1200, 4)
+    memory = map_nonzero_pages(page_indexes.stop)
+    start = ctypes.addressof(ctypes.c_char.from_buffer(memory))
+    barrier = threading.Barrier(2)
+
+    def advise_page(index, advice):  # releases the GIL, unlike mmap.madvise
+        assert libc.madvise(ctypes.c_void_p(start + index * mmap.PAGESIZE), ctypes.c_size_t(mmap.PAGESIZE), advice) == 0
+
+    def change_adjacent_pages():
+        for index in page_indexes:
+            barrier.wait()
+            time.sleep(index % 120 * 2.5e-6)
+            advise_page(index + 1, mmap.MADV_DONTDUMP)
+
+    yield
+    thread = threading.Thread(target=change_adjacent_pages)
+    thread.start()
+    for index in page_indexes:
+        barrier.wait()
+        advise_page(index, mmap.MADV_DONTNEED)
+    thread.join()
+    assert wait_for_exit(start_child(lambda: max(memory[::page_indexes.step * mmap.PAGESIZE]))) == 0
+
+
+def check_discard_after_mlockall():
+    memory = map_nonzero_pages(4)
+    yield
+    assert libc.mlockall(2) == 0  # MCL_FUTURE
+    errors = [get_errno(memory.madvise, mmap.MADV_DONTNEED) for _ in range(2)]
+    libc.munlockall()
+    if errors == [None, errno.EINVAL]:
+        yield "the first discard locked the range"
+    assert errors == [None, None], errors
 
 
 def lock_memory(memory):
