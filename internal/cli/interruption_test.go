@@ -99,16 +99,42 @@ func TestRepeatedNodeCommandKeepsItsStartRevision(t *testing.T) {
 	}
 }
 
-func TestFollowedLogsResumeWithoutLossOrRepetition(t *testing.T) {
-	// Each text consists of the name of the entry's host and its time in seconds.
-	newBatch := func(texts ...string) *cirrusv1.GetLogsResponse {
-		batch := &cirrusv1.GetLogsResponse{}
-		for _, text := range texts {
-			seconds, _ := strconv.ParseInt(text[1:], 10, 64)
-			batch.Entries = append(batch.Entries, &cirrusv1.LogEntry{Host: text[:1], Time: &timestamppb.Timestamp{Seconds: seconds}, Text: text})
-		}
-		return batch
+// newBatch takes texts that each consist of the name of the entry's host and its time in seconds.
+func newBatch(texts ...string) *cirrusv1.GetLogsResponse {
+	batch := &cirrusv1.GetLogsResponse{}
+	for _, text := range texts {
+		seconds, _ := strconv.ParseInt(text[1:], 10, 64)
+		batch.Entries = append(batch.Entries, &cirrusv1.LogEntry{Host: text[:1], Time: &timestamppb.Timestamp{Seconds: seconds}, Text: text})
 	}
+	return batch
+}
+
+func TestResumedLogsCompleteAPartialTail(t *testing.T) {
+	for name, test := range map[string]struct{ firstTail, expected string }{
+		"older partial tail": {"a1", "a1 b4 b5 b6 b11 b12"},
+		"newer partial tail": {"a9", "a9 b5 b6 b11 b12"},
+		"newer full tail":    {"a7 a8 a9", "a7 a8 a9 b11 b12"},
+	} {
+		var callCount atomic.Int32
+		handler := connect.NewServerStreamHandlerSimple(cirrusv1connect.CirrusServiceFollowLogsProcedure,
+			func(_ context.Context, _ *cirrusv1.GetLogsRequest, stream *connect.ServerStream[cirrusv1.GetLogsResponse]) error {
+				stream.ResponseHeader().Set("Date", "Thu, 01 Jan 1970 00:00:10 GMT")
+				tail := newBatch(strings.Fields(test.firstTail)...)
+				tail.UnreachableHosts = []string{"b"}
+				assert.NoError(t, stream.Send(tail))
+				if callCount.Add(1) == 1 {
+					return context.Canceled
+				}
+				assert.NoError(t, stream.Send(newBatch("b2", "b3", "b4", "b5", "b6", "b11", "b12")))
+				return connect.NewError(connect.CodeNotFound, nil)
+			})
+		output, err := runWithController(t, handler, "logs", "web", "--follow", "--tail", "3")
+		require.Equal(t, connect.CodeNotFound, connect.CodeOf(err), err)
+		assert.Equal(t, strings.Fields(test.expected), regexp.MustCompile(`[ab]\d+`).FindAllString(output, -1), name)
+	}
+}
+
+func TestFollowedLogsResumeWithoutLossOrRepetition(t *testing.T) {
 	for tail, expected := range map[string][]string{"2": {"a3", "b4", "a9", "b5", "c6", "a10", "a8"}, "0": {"a9", "b5", "c6", "a10", "a8"}} {
 		var callCount atomic.Int32
 		handler := connect.NewServerStreamHandlerSimple(cirrusv1connect.CirrusServiceFollowLogsProcedure,

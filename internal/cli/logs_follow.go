@@ -19,14 +19,14 @@ const maxLogTailLength = 10_000
 
 // logCursor is the position of a follower in the logs of a service. Each host has its own clock.
 type logCursor struct {
-	// startTime is that of the oldest entry in the first tail. Earlier entries were not requested.
+	// startTime is that of the oldest entry in the first tail, or zero. Earlier entries of the hosts that answered were not requested.
 	startTime time.Time
 	// lastTimes has, by host, the time of the last received entry.
 	lastTimes map[string]time.Time
-	// missedTailTimes has the time of the first tail for each host that did not answer it, if that tail was empty.
+	// missedTailTimes has the time of the first tail for each host that did not answer it.
 	missedTailTimes map[string]time.Time
-	// unusedTailLength is the number of earlier entries that those hosts may still add.
-	unusedTailLength int
+	// tailLength is --tail, and unusedTailLength the part of it that has not been printed.
+	tailLength, unusedTailLength int
 }
 
 // followLogs prints entries until ctx ends. After an interruption, it requests the longest tail and skips what it has printed.
@@ -39,21 +39,23 @@ func followLogs(ctx context.Context, call *invocation, request *cirrusv1.GetLogs
 		}
 		return err
 	}
-	cursor := logCursor{lastTimes: map[string]time.Time{}, missedTailTimes: map[string]time.Time{}, unusedTailLength: int(request.Tail)}
+	cursor := logCursor{lastTimes: map[string]time.Time{}, missedTailTimes: map[string]time.Time{}, tailLength: int(request.Tail)}
 	isRepeated := func(*cirrusv1.LogEntry) bool { return false }
 	err := receiveTail()
 	if err == nil {
 		// The client's clock may be wrong, so tailTime is the controller's. The zero time skips nothing.
 		tailTime, _ := http.ParseTime(batches.ResponseHeader().Get("Date"))
-		if entries := batches.Msg().GetEntries(); len(entries) > 0 {
+		entries := batches.Msg().GetEntries()
+		if len(entries) > 0 {
 			cursor.startTime = entries[0].GetTime().AsTime()
-		} else {
-			for _, host := range batches.Msg().GetUnreachableHosts() {
-				cursor.missedTailTimes[host] = tailTime
-			}
 		}
 		if request.Tail == 0 { // The API reads 0 as its default.
 			isRepeated = cursor.skipTail(batches.Msg(), tailTime)
+		} else {
+			cursor.unusedTailLength = max(0, cursor.tailLength-len(entries))
+			for _, host := range batches.Msg().GetUnreachableHosts() {
+				cursor.missedTailTimes[host] = tailTime
+			}
 		}
 	}
 	for err == nil {
@@ -85,16 +87,20 @@ func (c *logCursor) recordEntries(batch *cirrusv1.GetLogsResponse) {
 	}
 }
 
-// trimMissedTail limits the entries that precede missedTailTimes to the last unusedTailLength, since a resumed
-// stream has the longest tail. It trims only a host's first batch, since that host's clock can step back.
+// trimMissedTail limits the entries that precede missedTailTimes, since a resumed stream has the longest tail.
+// As in the controller, a host adds up to tailLength that follow startTime, and older ones only within
+// unusedTailLength. It trims only a host's first batch, since that host's clock can step back.
 func (c *logCursor) trimMissedTail(batch *cirrusv1.GetLogsResponse) {
 	var entries []*cirrusv1.LogEntry
+	addedCounts := map[string]int{}
 	for _, entry := range slices.Backward(batch.Entries) {
-		if entry.GetTime().AsTime().Before(c.missedTailTimes[entry.GetHost()]) {
-			if c.unusedTailLength == 0 {
+		if host, entryTime := entry.GetHost(), entry.GetTime().AsTime(); entryTime.Before(c.missedTailTimes[host]) {
+			isRecent := !c.startTime.IsZero() && !entryTime.Before(c.startTime)
+			if addedCounts[host] == c.tailLength || (!isRecent && c.unusedTailLength == 0) {
 				continue
 			}
-			c.unusedTailLength--
+			addedCounts[host]++
+			c.unusedTailLength = max(0, c.unusedTailLength-1)
 		}
 		entries = append(entries, entry)
 	}
@@ -126,7 +132,8 @@ func (c *logCursor) newRepetitionFilter() func(*cirrusv1.LogEntry) bool {
 	return func(entry *cirrusv1.LogEntry) bool {
 		host, entryTime := entry.GetHost(), entry.GetTime().AsTime()
 		lastTime, isKnown := c.lastTimes[host]
-		hasResumed[host] = hasResumed[host] || (isKnown && entryTime.After(lastTime)) || (!isKnown && !entryTime.Before(c.startTime))
+		_, hasMissedTail := c.missedTailTimes[host]
+		hasResumed[host] = hasResumed[host] || (isKnown && entryTime.After(lastTime)) || (!isKnown && (hasMissedTail || !entryTime.Before(c.startTime)))
 		return !hasResumed[host]
 	}
 }
