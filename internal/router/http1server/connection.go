@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/router/dispatch"
+	"cirrus.example/cirrus/internal/router/linger"
 	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/transport/http1"
 	"cirrus.example/cirrus/internal/transport/reactor"
@@ -65,6 +66,7 @@ type connection struct {
 	// authority is the last Host field, and hostName its normalized form.
 	authority, hostName string
 	lingerDeadline      time.Duration
+	responseOffset      int64 // where the previous response ends in the TCP stream, or zero
 	partialHeadLength   int32
 	unconsumedBytes     int32 // response bytes not yet reported to the exchange
 
@@ -194,8 +196,16 @@ func (c *connection) closeGracefully(expectsInput bool) {
 }
 
 // abort resets the connection, unless it is closed already, and releases everything.
+// The reset waits for a pipelining client that has yet to receive the previous response.
 func (c *connection) abort() {
 	c.invalidateChunkProbes()
+	if c.responseOffset > 0 && linger.HasUnacknowledgedBytesBefore(c.conn, c.responseOffset) {
+		c.exchange.Cancel()
+		c.finishUpload()
+		c.detach()
+		c.worker.server.closer.AbortAfterOutput(c.conn, c.projectCharge.TransferOwnership())
+		return
+	}
 	c.conn.Abort()
 	c.exchange.Cancel()
 	c.releaseCharges()

@@ -83,6 +83,9 @@ func (c *connection) readHead(data []byte) int {
 // startExchange returns how many bytes of input belong to the request's body.
 func (c *connection) startExchange(request *http1.Request, route routing.Route, input []byte) int {
 	c.worker.Loop.StopTimer(&c.timer)
+	if c.hasRequests {
+		c.responseOffset = c.conn.CountWrittenBytes()
+	}
 	c.state, c.hasRequests, c.hasMoved, c.lingerDeadline = stateAwaitingResponse, true, false, 0
 	c.body = request.NewBodyDecoder()
 	c.request = requestFlags{

@@ -48,6 +48,15 @@ func (c *Closer) Close(conn *reactor.Conn, projectCharge quota.Charge, expectsIn
 	closing.closeOrWait()
 }
 
+// AbortAfterOutput takes over conn, on its loop, and resets it once the client has acknowledged its output, or at
+// the limits of that wait in Close. It sends no FIN, which could make a truncated response look complete.
+func (c *Closer) AbortAfterOutput(conn *reactor.Conn, projectCharge quota.Charge) {
+	closing := &connection{closer: c, conn: conn, projectCharge: projectCharge, endsWithReset: true, startTime: conn.Loop().Now()}
+	conn.SetHandler(closing)
+	conn.ResumeRead()
+	closing.closeOrWait()
+}
+
 // CloseNow frees the descriptor of an idle conn, and leaves unacknowledged output to the kernel.
 func (c *Closer) CloseNow(conn *reactor.Conn) {
 	conn.Close()
@@ -70,6 +79,11 @@ func (c *Closer) ComputeTimeout(conn *reactor.Conn, deadline *time.Duration) tim
 // IsOutputAcknowledged reports whether the client's kernel has received everything written to conn.
 func IsOutputAcknowledged(conn *reactor.Conn) bool { return countUnacknowledgedBytes(conn) == 0 }
 
+// HasUnacknowledgedBytesBefore takes an earlier result of conn.CountWrittenBytes. It is false for a closed conn.
+func HasUnacknowledgedBytesBefore(conn *reactor.Conn, offset int64) bool {
+	return !conn.IsClosed() && conn.CountWrittenBytes()-int64(countUnacknowledgedBytes(conn)) < offset
+}
+
 func countUnacknowledgedBytes(conn *reactor.Conn) int {
 	kernelBytes, _ := unix.IoctlGetInt(conn.FD(), unix.SIOCOUTQ) // zero on an error
 	return conn.Buffered() + kernelBytes
@@ -87,11 +101,12 @@ type connection struct {
 	sentTime            time.Duration // when the wait of awaitAcknowledgement began, or zero
 	unacknowledgedBytes int           // at the start of timer
 	expectsInput        bool
+	endsWithReset       bool
 }
 
 func (c *connection) closeOrWait() {
 	c.reportSent()
-	if !c.expectsInput && c.conn.Buffered() == 0 {
+	if c.endsWithReset || !c.expectsInput && c.conn.Buffered() == 0 {
 		c.awaitAcknowledgement()
 		return
 	}
@@ -109,7 +124,9 @@ func (c *connection) awaitAcknowledgement() {
 	}
 	if c.sentTime == 0 {
 		c.sentTime = loop.Now()
-		c.conn.CloseWrite()
+		if !c.endsWithReset {
+			c.conn.CloseWrite()
+		}
 	}
 	loop.StartTimer(&c.timer, min(max(loop.Now()-c.sentTime, minPollInterval), maxPollInterval), reactor.TimerFunc(c.closeOrWait))
 }
@@ -152,9 +169,9 @@ func (c *connection) OnTimer() {
 	}
 }
 
-// close ends the connection normally if all its output has been sent, and else resets it.
+// close ends the connection normally if all its output has been sent and endsWithReset is false, and else resets it.
 func (c *connection) close() {
-	if c.conn.Buffered() == 0 {
+	if c.conn.Buffered() == 0 && !c.endsWithReset {
 		c.reportSent()
 		c.conn.Close()
 	}

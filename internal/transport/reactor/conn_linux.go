@@ -57,6 +57,8 @@ type Conn struct {
 	fd      int
 	slot    int32
 	flags   connFlags
+
+	sentByteCount int64 // accepted by the kernel
 }
 
 // Adopt takes ownership of the non-blocking socket fd, even on error. The

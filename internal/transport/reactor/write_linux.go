@@ -37,6 +37,12 @@ func (c *Conn) Buffered() int {
 	return c.output.Len()
 }
 
+// CountWrittenBytes returns the offset in the TCP stream at which the output so far ends. Under TLS, it ends the current record.
+func (c *Conn) CountWrittenBytes() int64 {
+	c.encrypt(false)
+	return c.sentByteCount + int64(c.output.Len())
+}
+
 // HasSent reports whether the kernel has accepted any byte. If not, the peer cannot have received one.
 func (c *Conn) HasSent() bool { return c.has(flagHasSent) }
 
@@ -85,6 +91,7 @@ func (c *Conn) Flush() {
 		}
 		if byteCount > 0 {
 			c.flags |= flagHasSent
+			c.sentByteCount += int64(byteCount)
 			c.monitor.startTimer()
 			c.output.Discard(byteCount)
 		}
