@@ -1,4 +1,4 @@
-# 1624: A controller with a full disk stays ready or exits (open)
+# 1624: A controller with a full disk stayed ready, and still exits (open)
 
 The `operations` tester saw controllers exit once. It was reproduced with real controllers on filled tmpfs mounts, while a client created tokens:
 
@@ -10,8 +10,13 @@ The `operations` tester saw controllers exit once. It was reproduced with real c
 
 **Cause.** etcd ends the process if it cannot commit to its database. Until then, the disk probe, which hosts share, ignores `ENOSPC`, although the controller cannot store the progress that an acknowledgement needs.
 
-**No fix was attempted.** The exit is inside etcd. A stricter probe would not prevent it, and would turn nodes away from controllers that can still serve reads.
+**Fix of the readiness.** A second probe writes one page to an unnamed file. Its `ENOSPC` or `EDQUOT` fails `/readyz` and makes the controller `unhealthy`.
+The first probe was not made stricter, because it refuses all calls, including reads. With a real controller on a full tmpfs, `/readyz` answered 503,
+`cirrus nodes`, `cirrus status` and a wake succeeded, and the host and the router stayed ready. The controller was ready again 3 s after space was freed.
 
-**Test.** `TestControllerWithAFullDiskBecomesUnhealthy` is expected to fail. It uses one controller, and needs root.
+**The exit remains, and no fix was built.** It is inside etcd. Refusing changes would not prevent it, since a follower must apply the leader's entries.
 
-**Cost.** None.
+**Tests.** `TestControllerWithAFullDiskBecomesUnhealthy`. `TestControllerWithAFullDiskSurvivesChanges` is expected to fail. Both need root.
+A first version of the latter saw no exit in 3,000 creations, because the database had 16 MiB of allocated blocks. It now deallocates the unused ones.
+
+**Cost.** One unsynchronized write of a page every 2 s. A load balancer that checks `/readyz` stops sending reads to a full controller. The probe misses a filesystem without `O_TMPFILE`.

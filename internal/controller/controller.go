@@ -129,6 +129,8 @@ func (c *controller) runStore(ctx context.Context) error {
 	c.health.addCheck(diskHealth.GetError)
 	c.health.addCheck(c.member.GetStartError)
 	c.health.addCheck(c.member.CheckRemoval)
+	// Unlike diskHealth, a full disk refuses no call: clients and nodes can still read.
+	c.health.addCheck(health.StartMonitor(ctx, health.NewFreeSpaceProbe(c.config.DataDir)).GetError)
 	server, err := c.member.Start(ctx)
 	if err != nil {
 		return err

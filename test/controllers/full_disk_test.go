@@ -8,11 +8,13 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/internal/cluster/controllerlist"
@@ -123,23 +125,58 @@ func TestRouterWithAFullDiskRenewsItsCertificate(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestControllerWithAFullDiskBecomesUnhealthy(t *testing.T) {
-	t.Parallel()
-	site := installCluster(t, "8")
-	controller := site.controllers[0]
+// installOnSmallDisk returns the only controller of a new cluster, and the result of its moveToSmallDisk.
+func installOnSmallDisk(t *testing.T) (controller *machine, fillDisk func()) {
+	controller = installCluster(t, "8").controllers[0]
 	controller.stopProcess(syscall.SIGTERM)
-	fillDisk := controller.moveToSmallDisk()
+	fillDisk = controller.moveToSmallDisk()
 	controller.startProcess()
 	controller.waitUntilReady()
+	return controller, fillDisk
+}
+
+func TestControllerWithAFullDiskBecomesUnhealthy(t *testing.T) {
+	t.Parallel()
+	controller, fillDisk := installOnSmallDisk(t)
+	harness.WaitUntil(t, "/readyz and ListNodes report the full disk", func() bool {
+		fillDisk() // The removal of a temporary file can free a block.
+		return strings.Contains(controller.readReadiness(), syscall.ENOSPC.Error()) && controller.site.getNode(controller.name).GetState() == "unhealthy"
+	})
+
+	require.NoError(t, os.Truncate(filepath.Join(controller.dataDir, "filler"), 0))
+	controller.waitUntilReady()
+	controller.site.runCommand("token", "create", "--scope", "join-host")
+}
+
+func TestControllerWithAFullDiskSurvivesChanges(t *testing.T) {
+	t.Parallel()
+	const batchCount, batchSize = 60, 200
+	controller, fillDisk := installOnSmallDisk(t)
+	// The database has almost 16 MiB of unused blocks at its end. Without them, few changes need a new block.
+	databasePaths, err := filepath.Glob(filepath.Join(controller.dataDir, "*", "member", "snap", "db"))
+	require.NoError(t, err)
+	require.Len(t, databasePaths, 1)
+	database, err := os.OpenFile(databasePaths[0], os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer database.Close()
+	content := readFile(t, databasePaths[0])
+	holeOffset := len(strings.TrimRight(content, "\x00")) + 64<<10 // with a margin for concurrent commits
+	require.NoError(t, unix.Fallocate(int(database.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(holeOffset), int64(len(content))))
 	fillDisk()
 
-	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second) // four intervals of the disk probe
-	defer cancel()
-	_, err := site.newClient().CreateToken(ctx, &cirrusv1.CreateTokenRequest{Scope: "join-host"})
-	<-ctx.Done()
+	apiClient := controller.site.newClient()
 	var violation error
-	if readiness := controller.readReadiness(); !strings.Contains(readiness, syscall.ENOSPC.Error()) {
-		violation = errors.Join(fmt.Errorf("/readyz returned %q, expected the disk's error", readiness), err)
+	for batchIndex := 0; batchIndex < batchCount && violation == nil; batchIndex++ {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second) // The changes are committed, but never acknowledged.
+		var calls sync.WaitGroup
+		for range batchSize {
+			calls.Go(func() { _, _ = apiClient.CreateToken(ctx, &cirrusv1.CreateTokenRequest{Scope: "join-host"}) })
+		}
+		calls.Wait()
+		cancel()
+		if controller.readReadiness() == "" {
+			violation = errors.New("the controller no longer answers /readyz")
+		}
 	}
-	knownbug.Expect(t, "a controller with a full disk stays ready or exits", violation)
+	knownbug.Expect(t, "a controller exits when its database cannot grow", violation)
 }

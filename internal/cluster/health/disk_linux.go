@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const diskProbeInterval = 2 * time.Second
@@ -22,9 +24,29 @@ func NewDiskProbe(dataDir string) Probe {
 			_, err = file.WriteString("\n")
 			err = cmp.Or(err, file.Close())
 		}
-		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		if isDiskFull(err) {
 			return nil
 		}
 		return err
 	}}
+}
+
+// NewFreeSpaceProbe returns a probe that fails only if a new file in dataDir gets no inode or no block.
+// It misses a full filesystem that lacks O_TMPFILE.
+func NewFreeSpaceProbe(dataDir string) Probe {
+	return Probe{Name: "the disk", Interval: diskProbeInterval, Run: func(context.Context) error {
+		file, err := os.OpenFile(dataDir, os.O_WRONLY|unix.O_TMPFILE, 0o600)
+		if err == nil {
+			_, err = file.Write(make([]byte, os.Getpagesize())) // A few bytes could fit in the inode.
+			err = cmp.Or(err, file.Close())
+		}
+		if isDiskFull(err) {
+			return err
+		}
+		return nil
+	}}
+}
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
