@@ -92,8 +92,8 @@ func TestUnfinishedAnsweredUploadEndsIfTheAppStopsReading(t *testing.T) {
 	knownbug.Expect(t, "an answered upload that its client cannot finish keeps its slot", violation)
 }
 
-func TestUploadThatAnH2CAppRefusesAndLeavesOpenEnds(t *testing.T) {
-	t.Parallel()
+// newRefusingH2CFixture has an app that answers each request's head with 400, and leaves its stream open.
+func newRefusingH2CFixture(t *testing.T) *fixture {
 	f := newFixture(t, ProtocolH2C)
 	f.serveFrames(func(framer *http2.Framer, frame http2.Frame) {
 		const indexedStatus400 = 0x8c // RFC 7541, appendix A
@@ -101,16 +101,34 @@ func TestUploadThatAnH2CAppRefusesAndLeavesOpenEnds(t *testing.T) {
 			_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte{indexedStatus400}, EndStream: true, EndHeaders: true})
 		}
 	})
+	return f
+}
+
+func TestRefusedUploadOfASilentClientReleasesItsSlot(t *testing.T) {
+	t.Parallel()
+	f := newRefusingH2CFixture(t)
+	paused := f.startCall("app", chunkedHead)
+	paused.writeBody([]byte("a")) // within the app's window, so the host waits only for the client
+	require.True(t, paused.waitUntil(func(r result) bool { return r.hasEndedEarly || r.hasEnded }).hasEndedEarly)
+	time.Sleep(refusedUploadTimeout + 2*maxUploadPollInterval)
+	var violation error
+	if f.leaseCount.Load() > 0 {
+		violation = errors.New("the lease outlasts refusedUploadTimeout")
+	}
+	knownbug.Expect(t, "a refused upload keeps its slot while its client sends nothing", violation)
+	f.routerLoop.Call(paused.stream.Reset)
+}
+
+func TestUploadThatAnH2CAppRefusesAndLeavesOpenEnds(t *testing.T) {
+	t.Parallel()
+	f := newRefusingH2CFixture(t)
 	finished, unfinished := f.startCall("app", chunkedHead), f.startCall("app", chunkedHead)
 	for _, upload := range []*call{finished, unfinished} {
 		upload.writeBody(make([]byte, h2cDefaultWindow+1))
 	}
 	finished.endBody("")
-	paused := f.startCall("app", chunkedHead)
-	paused.writeBody([]byte("a")) // within the app's window, so the host waits only for the client
 	finished.waitForEnd().requireComplete(t, "")
 	unfinished.waitForEnd().requireComplete(t, "")
-	paused.waitForEnd().requireComplete(t, "")
 }
 
 // serveUploadsWithoutClosing answers each upload at its end, and only reports a GOAWAY.

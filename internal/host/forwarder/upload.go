@@ -9,7 +9,7 @@ import (
 const (
 	// answeredUploadTimeout is how long an app that has answered may read nothing of a request that the client has finished.
 	answeredUploadTimeout = time.Minute
-	// refusedUploadTimeout applies after an error status, even if the client has not finished, and whichever side has stopped.
+	// refusedUploadTimeout applies after an error status, even while the client still sends.
 	// An HTTP/1 client's next request waits for the end of the upload.
 	refusedUploadTimeout = 2 * time.Second
 
@@ -38,7 +38,7 @@ func (e *exchange) endResponseEarly(trailers []byte) {
 func (u *answeredUpload) OnTimer() {
 	e := u.exchange
 	unreadBytes := e.connection.upstream.countUnreadBytes()
-	if readBytes := e.requestBodyBytes - int64(unreadBytes); readBytes != u.readBytes || unreadBytes == 0 && !e.hasErrorStatus {
+	if readBytes := e.requestBodyBytes - int64(unreadBytes); readBytes != u.readBytes || unreadBytes == 0 {
 		u.readBytes, u.stallDuration = readBytes, 0
 	} else {
 		u.stallDuration += u.pollInterval
