@@ -9,7 +9,7 @@ The gate compared the domain with the record only in `Acquire`.
 ## Fix
 
 The lease keeps its domain. `SetRecord` rejects the requests that wait for a slot or an instance and whose domain the record no longer lists. The router resolves the domain again, as after a rejection by `Acquire`.
-A request that already has its final lease stays with the previous service.
+[1681](1681-leased-request-reached-a-domains-previous-service.md) covers a request that already has its final lease.
 
 ## Test
 

@@ -137,6 +137,9 @@ func (c *Core) Acquire(request gate.Request, now time.Duration) gate.Decision {
 	return decision
 }
 
+// HasUnlistedDomain reports whether the service of a lease has lost the custom domain of its request.
+func (c *Core) HasUnlistedDomain(lease gate.LeaseID) bool { return c.gate.HasUnlistedDomain(lease) }
+
 // MarkDelivered reports that the instance of a lease is sent its request.
 func (c *Core) MarkDelivered(lease gate.LeaseID, now time.Duration) { c.gate.MarkDelivered(lease, now) }
 

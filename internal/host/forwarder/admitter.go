@@ -61,6 +61,8 @@ type Decision struct {
 
 // Lease is a granted lease, or a position in the queue for one.
 type Lease interface {
+	// HasUnlistedDomain reports whether the service has lost the custom domain of the request.
+	HasUnlistedDomain() bool
 	// MarkDelivered reports that the instance is sent the request.
 	MarkDelivered()
 	// MarkAnswered reports a final response head, unless Release follows it within answerReportDelay.

@@ -58,6 +58,7 @@ type exchange struct {
 	hasResponse     bool // the final head has been forwarded
 	hasErrorStatus  bool
 	hasRequestEnded bool
+	hasCustomDomain bool
 	// isProtocolOverridden means that the request does not use the protocol of the service.
 	isProtocolOverridden bool
 	mayDeferLeased       bool
@@ -78,6 +79,7 @@ func (e *exchange) OnAcquire(acquire *session.Acquire) {
 	// Loop.Now can precede the request by a whole iteration, which would shorten its deadline.
 	e.startTime, e.mayDeferLeased = reactor.ReadClock(), acquire.MayDeferLeased
 	e.service, e.clientConnectionID = acquire.Service, acquire.ClientConnectionID
+	e.hasCustomDomain = acquire.Domain != ""
 	var decision Decision
 	e.lease, decision = e.router.admitter.Acquire(Request{Acquire: *acquire, Owner: &e.router.owner}, e)
 	if decision.Endpoint == nil && decision.Rejection.Code == failure.None {
@@ -174,6 +176,10 @@ func (e *exchange) OnTimer() {
 // startRelay takes a connection only now that the head is here, so that a
 // reused one cannot age while the head is on its way.
 func (e *exchange) startRelay(head *session.RequestHead) {
+	if e.hasCustomDomain && e.lease.HasUnlistedDomain() { // The head can follow the lease by a whole pause of the router.
+		e.reject(OutcomeCanceled, failure.Unavailable, session.RetryElsewhere)
+		return
+	}
 	if e.endpoint.privatePath.MatchesRequest(head.Text) {
 		e.answerNotFound()
 		return

@@ -145,6 +145,8 @@ func (f *fixture) Acquire(request Request, waiter Waiter) (Lease, Decision) {
 	return f, f.grant
 }
 
+func (*fixture) HasUnlistedDomain() bool { return false }
+
 func (*fixture) MarkDelivered() {}
 
 func (f *fixture) MarkAnswered() { f.answerCount.Add(1) }

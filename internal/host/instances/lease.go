@@ -48,6 +48,12 @@ func (s *Shell) Acquire(request forwarder.Request, waiter forwarder.Waiter) (for
 	return &lease{shell: s, id: decision.Lease}, result
 }
 
+func (l *lease) HasUnlistedDomain() bool {
+	now := l.shell.lockCore()
+	defer l.shell.unlockCore(now)
+	return l.shell.core.HasUnlistedDomain(l.id)
+}
+
 func (l *lease) MarkDelivered() {
 	now := l.shell.lockCore()
 	l.shell.core.MarkDelivered(l.id, now)

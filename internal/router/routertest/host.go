@@ -34,6 +34,8 @@ type ScriptedHost struct {
 	Decide       atomic.Pointer[DecideFunc]
 	AcquireCount atomic.Int64
 	LeaseCount   atomic.Int64
+
+	RejectsNextDomain atomic.Bool
 }
 
 // CountArrival implements forwarder.Admitter.
@@ -48,6 +50,9 @@ func (h *ScriptedHost) Acquire(request forwarder.Request, waiter forwarder.Waite
 	}
 	return h, h.GrantLease(1)
 }
+
+// HasUnlistedDomain returns and clears RejectsNextDomain.
+func (h *ScriptedHost) HasUnlistedDomain() bool { return h.RejectsNextDomain.Swap(false) }
 
 // MarkDelivered implements forwarder.Lease.
 func (*ScriptedHost) MarkDelivered() {}

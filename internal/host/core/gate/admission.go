@@ -65,6 +65,12 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 	return g.startWaiting(lease, now)
 }
 
+// HasUnlistedDomain reports whether the service of a lease has lost the custom domain of its request.
+func (g *Gate) HasUnlistedDomain(id LeaseID) bool {
+	lease := g.leases.find(id)
+	return lease != nil && lease.hasUnlistedDomain()
+}
+
 func (l *lease) hasUnlistedDomain() bool {
 	return l.domain != "" && !l.service.Record.Domains[l.domain]
 }

@@ -46,6 +46,19 @@ func TestRemovalOfADomainRejectsItsWaitingRequests(t *testing.T) {
 	f.requireDormant()
 }
 
+func TestLeaseReportsTheRemovalOfItsDomain(t *testing.T) {
+	for domain, isRemoved := range map[string]bool{"": false, "shop.test": false, "moved.test": true} {
+		f := newFixture(t, 3, 10)
+		f.service.Record.Domains = map[string]bool{"moved.test": true, "shop.test": true}
+		leased := f.acquireLease(Request{Acquire: session.Acquire{Domain: domain}})
+		require.False(t, f.HasUnlistedDomain(leased.Lease), domain)
+		record := f.service.Record
+		record.Generation, record.Domains = 2, map[string]bool{"shop.test": true}
+		f.SetRecord(f.service, record, f.now)
+		require.Equal(t, isRemoved, f.HasUnlistedDomain(leased.Lease), domain)
+	}
+}
+
 func TestRecreatedServiceHasItsOwnCap(t *testing.T) {
 	f := newFixture(t, 1, 10)
 	orphaned := f.acquireLease(Request{})
