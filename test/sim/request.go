@@ -154,7 +154,7 @@ func (q *request) applyRejection(rejection frames.Rejection) {
 	case q.isFinished:
 	case rejection.Retry == frames.RetryUnpinned && !q.isPreview:
 		q.pinnedRevision = 0
-		q.scheduled.Restart(q.service.key)
+		q.scheduled.Restart()
 	default:
 		q.scheduled.HandleRejection(&rejection)
 	}

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,11 +19,8 @@ import (
 func TestRejectedRequestFollowsMovedDomain(t *testing.T) {
 	routertest.RunForEachProtocol(t, func(t *testing.T, protocol string) {
 		f := routertest.Start(t, func(http.ResponseWriter, *http.Request) {})
-		assignDomain := func(service string) {
-			f.Table.Apply(&clusterclient.Update{Domains: []*clusterv1.DomainRecord{{Name: "shop.test", ServiceKey: service}}})
-		}
-		assignDomain("previous")
-		moveDomain := sync.OnceFunc(func() { assignDomain("current") })
+		assignDomain(f, "previous")
+		moveDomain := sync.OnceFunc(func() { assignDomain(f, "current") })
 		f.Hosts[0].SetDecision(func(host *routertest.ScriptedHost, request forwarder.Request, _ forwarder.Waiter) forwarder.Decision {
 			if request.Service == "current" && request.Domain == "shop.test" {
 				return host.GrantLease(7)
@@ -30,11 +28,58 @@ func TestRejectedRequestFollowsMovedDomain(t *testing.T) {
 			moveDomain()
 			return forwarder.Decision{Rejection: session.Rejection{Code: failure.Unavailable, Retry: session.RetryElsewhere}}
 		})
-		client := f.NewClient(protocol)
-		request := client.NewRequest(http.MethodGet, "", nil)
-		request.Host = "shop.test"
-		response := routertest.ReadResult(client.Do(request))
-		require.NoError(t, response.Err)
-		require.Equal(t, "r7", response.Header.Get("Cirrus-Revision"))
+		require.Equal(t, "r7", fetchDomainRevision(t, f, protocol))
 	})
+}
+
+func TestLeasedRequestFollowsADomainThatMovesBeforeItsDelivery(t *testing.T) {
+	routertest.RunForEachProtocol(t, func(t *testing.T, protocol string) {
+		f := routertest.Start(t, func(http.ResponseWriter, *http.Request) {})
+		assignDomain(f, "previous")
+		f.Hosts[0].SetDecision(func(host *routertest.ScriptedHost, request forwarder.Request, _ forwarder.Waiter) forwarder.Decision {
+			if request.Service == "current" {
+				return host.GrantLease(7)
+			}
+			assignDomain(f, "current")
+			host.RejectsNextDomain.Store(true)
+			return host.GrantLease(1)
+		})
+		require.Equal(t, "r7", fetchDomainRevision(t, f, protocol))
+	})
+}
+
+func TestMovedDomainRestartsTheWaitTimeout(t *testing.T) {
+	routertest.RunForEachProtocol(t, func(t *testing.T, protocol string) {
+		const waitTimeout = 500 * time.Millisecond
+		f := routertest.Start(t, func(http.ResponseWriter, *http.Request) {})
+		assignDomain(f, "previous")
+		f.Hosts[0].SetDecision(func(host *routertest.ScriptedHost, request forwarder.Request, waiter forwarder.Waiter) forwarder.Decision {
+			if request.Service == "current" {
+				if request.Age >= waitTimeout {
+					return forwarder.Decision{Rejection: session.Rejection{Code: failure.WakeTimeout}}
+				}
+				return host.GrantLease(7)
+			}
+			time.AfterFunc(2*waitTimeout, func() {
+				assignDomain(f, "current")
+				waiter.Deliver(forwarder.Decision{Rejection: session.Rejection{Code: failure.Unavailable, Retry: session.RetryElsewhere}})
+			})
+			return forwarder.Decision{Leased: session.Leased{IsQueued: true, WaitTimeout: time.Hour}}
+		})
+		require.Equal(t, "r7", fetchDomainRevision(t, f, protocol))
+	})
+}
+
+func assignDomain(f *routertest.Fixture, service string) {
+	f.Table.Apply(&clusterclient.Update{Domains: []*clusterv1.DomainRecord{{Name: "shop.test", ServiceKey: service}}})
+}
+
+// fetchDomainRevision returns the revision that answers a request for the domain of assignDomain.
+func fetchDomainRevision(t *testing.T, f *routertest.Fixture, protocol string) string {
+	client := f.NewClient(protocol)
+	request := client.NewRequest(http.MethodGet, "", nil)
+	request.Host = "shop.test"
+	response := routertest.ReadResult(client.Do(request))
+	require.NoError(t, response.Err)
+	return response.Header.Get("Cirrus-Revision")
 }

@@ -155,7 +155,7 @@ func (p *pendingRequest) handleRejection(rejection *session.Rejection) {
 		p.moveToService(service)
 	case isUnpinned && !e.isPreview:
 		e.revision = 0
-		p.scheduled.Restart(service)
+		p.scheduled.Restart()
 	default:
 		p.scheduled.HandleRejection(rejection)
 	}
@@ -165,7 +165,10 @@ func (p *pendingRequest) moveToService(service string) {
 	p.releaseBuffer()
 	p.exchange.service, p.exchange.revision = service, 0
 	if p.reserveBuffer() {
-		p.scheduled.Restart(service)
+		// The wait timeout starts again: the previous service's queue_timeout may have allowed a longer wait than service does.
+		d := p.exchange.dispatcher
+		p.scheduled.Remove()
+		d.scheduler.Submit(&p.scheduled, service, p, d.loop.Now())
 	} else {
 		p.exchange.refuse(failure.QueueFull)
 	}

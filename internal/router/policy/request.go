@@ -100,13 +100,9 @@ func (s *Scheduler) joinService(request *Request, serviceKey string) {
 	request.service, joined.arrivalTime = joined, request.arrivalTime
 }
 
-// Restart follows a rejection after which the request has another revision or service. It keeps its deadline.
-func (r *Request) Restart(serviceKey string) {
+// Restart follows a rejection after which the request has another revision. It keeps its deadline.
+func (r *Request) Restart() {
 	r.detach()
-	if serviceKey != r.service.key {
-		r.service.requestCount--
-		r.service.scheduler.joinService(r, serviceKey)
-	}
 	r.dispatchOrQueue()
 }
 
