@@ -732,8 +732,60 @@ A name such as "the `clients` tester" is the role of a model that tested one par
 - 1460 [A replica's crash overloaded healthy homes](1460-replica-crash-overloaded-healthy-homes.md)
 - 1470 [A paused sidecar made the server's flush time out](1470-paused-sidecar-failed-a-flush.md)
 - 1471 [A promoted revision confirmed a page that its predecessor wrote](1471-promotion-confirmed-an-old-page.md)
-- 1472 [Unresponsive controllers delay the save of unreported usage (open)](1472-unresponsive-controllers-delay-the-usage-save.md)
-- 1473 [gunicorn aborts the workers of a deploy's boot (open)](1473-gunicorn-aborts-workers-after-a-checkpoint.md)
-- 1474 [A poller that was saved in a wait for the GIL delays a wake (open)](1474-poller-saved-in-a-gil-wait-delays-a-wake.md)
+- 1472 [Unresponsive controllers delay the save of unreported usage](1472-unresponsive-controllers-delay-the-usage-save.md)
+- 1473 [gunicorn aborts the workers of a deploy's boot](1473-gunicorn-aborts-workers-after-a-checkpoint.md)
+- 1474 [A poller that was saved in a wait for the GIL delays a wake](1474-poller-saved-in-a-gil-wait-delays-a-wake.md)
 - 1475 [A shutdown request left a sidecar paused](1475-shutdown-request-left-a-sidecar-paused.md)
 - 1476 [A deploy confirms a page that was written during its build (open)](1476-deploy-confirms-a-page-written-during-its-build.md)
+- 1480 [The guard's conversion depended on the kernel's merge order](1480-conversion-depended-on-the-merge-order.md)
+- 1481 [The guard's conversions dropped an area's flags](1481-conversions-dropped-area-flags.md)
+- 1500 [Clones shared bytes from a random device, or a MAC address](1500-clones-shared-bytes-from-a-random-device.md)
+- 1501 [The event loop was detected before the warm-up](1501-event-loop-was-detected-before-the-warm-up.md)
+- 1502 [An upgraded host without the memory for a rebuild is never ready (open)](1502-upgraded-host-without-memory-for-a-rebuild.md)
+- 1503 [Tests of overdue timers asserted speed](1503-tests-of-overdue-timers-asserted-speed.md)
+- 1520 [A rolled-back disk repeated its saved usage](1520-rolled-back-disk-repeated-usage.md)
+- 1521 [A removal trusted a successor that had not answered](1521-removal-trusted-a-silent-successor.md)
+- 1522 [`cirrus node drain --cancel` missed a waiting drain](1522-cancellation-missed-a-waiting-drain.md)
+- 1523 [A slow copy was reported as a full disk](1523-slow-copy-was-reported-as-a-full-disk.md)
+- 1524 [`cirrus logs -f` exceeded its tail after a reconnection](1524-resumed-logs-exceeded-the-tail.md)
+- 1525 [After `cirrus recover`, services wait until a failed host is dead](1525-recover-waits-for-a-failed-host.md)
+- 1540 [A full disk blocked the renewal of a node's certificate](1540-full-disk-blocked-certificate-renewal.md)
+- 1541 [429 below the cap after a replica's graceful stop (not reproduced)](1541-refusals-after-a-graceful-stop.md)
+- 1560 [Two known issues had no test that showed them](1560-known-bug-tests-missed-their-bugs.md)
+- 1561 [Coverage that replaced tests had lost](1561-coverage-of-replaced-tests.md)
+- 1562 [The suspicions that had no recorded outcome](1562-remaining-suspicions.md)
+- 1563 [Limits and contradictions in the manual of the second release](1563-limits-and-contradictions-of-the-manual.md)
+- 1580 [A router's crash ended an upgraded connection with a clean EOF](1580-router-crash-ended-a-tunnel-cleanly.md)
+- 1581 [A queued request reached a domain's previous service](1581-queued-request-reached-a-domains-previous-service.md)
+- 1582 [A host's pause gave 502 before the path had failed](1582-host-pause-gave-502-before-the-path-failed.md)
+- 1583 [A refused upload kept its slot once its client stopped sending (open)](1583-refused-upload-kept-its-slot.md)
+- 1590 [Tiny DATA frames fail uploads to Tomcat](1590-tiny-data-frames-fail-uploads-to-tomcat.md)
+- 1600 [A drain trusted a replica that had missed deploys](1600-drain-trusted-a-replica-that-missed-deploys.md)
+- 1601 [Balancing discarded the only snapshots](1601-balancing-discarded-the-only-snapshots.md)
+- 1602 [Deleted services blocked a removal](1602-deleted-services-blocked-a-removal.md)
+- 1603 [One corrupt blob blocked a removal](1603-corrupt-blob-blocked-a-removal.md)
+- 1610 [A failed write left an empty backup key file](1610-failed-write-left-an-empty-key-file.md)
+- 1611 [The notice of dropped log lines stayed in memory](1611-notice-of-dropped-lines-stayed-in-memory.md)
+- 1612 [A removed host lost its last usage beside a silent controller](1612-removed-host-lost-its-last-usage.md)
+- 1620 [A late lease pinned a connection back to the old revision](1620-late-lease-restored-an-old-pin.md)
+- 1621 [A request that offered TLS got 502 from an h2c app](1621-tls-offer-failed-on-an-h2c-app.md)
+- 1622 [A failed pipelined request discards the previous response](1622-pipelined-failure-discards-a-response.md)
+- 1623 [A slow upload misses its refusal (open)](1623-slow-upload-misses-its-refusal.md)
+- 1624 [A controller with a full disk stayed ready, and still exits (open)](1624-full-controller-is-not-unhealthy.md)
+- 1630 [Hosts remove a long-poll cursor (open)](1630-removed-validator-was-a-cursor.md)
+- 1631 [A renewal on a full disk deleted the spare copy](1631-overwrite-deleted-the-spare-copy.md)
+- 1632 [The listener check missed a name's second address](1632-listener-check-missed-a-second-address.md)
+- 1633 [A restored revision confirms a lost revision's page (open)](1633-restore-confirms-a-lost-page.md)
+- 1640 [A repeated removal overrode its cancellation](1640-repeated-removal-overrode-its-cancellation.md)
+- 1641 [A crash ended the wait of a removal](1641-crash-ended-the-wait-of-a-removal.md)
+- 1642 [A removal trusted a successor that was still booting the app](1642-removal-trusted-a-booting-successor.md)
+- 1650 [A large Node app was saved in the middle of a task](1650-snapshot-in-the-middle-of-a-task.md)
+- 1651 [Python's audit hook broke atomic iteration](1651-audit-hook-broke-atomic-iteration.md)
+- 1652 [Every boot of Hypercorn waits for its keep-alive timeout (open)](1652-boot-waits-for-hypercorns-keep-alive-timeout.md)
+- 1660 [`cirrus logs -f` ignored a partial tail after a reconnection](1660-resumed-logs-ignored-a-partial-tail.md)
+- 1670 [An aborted suspension waited for busy children](1670-aborted-suspension-waited-for-busy-children.md)
+- 1671 [A discard set MADV_DONTFORK on a page that never had it](1671-discard-set-a-false-dontfork.md)
+- 1672 [A discard after mlockall kills a clone (open)](1672-discard-after-mlockall-kills-a-clone.md)
+- 1680 [A refused upload that paused lost its response](1680-paused-refused-upload-lost-its-response.md)
+- 1681 [After a router's pause, a request reached a domain's previous service](1681-leased-request-reached-a-domains-previous-service.md)
+- 1682 [A domain's move gave its queued requests `wake_timeout`](1682-domain-move-gave-wake-timeout.md)
