@@ -789,3 +789,6 @@ A name such as "the `clients` tester" is the role of a model that tested one par
 - 1680 [A refused upload that paused lost its response](1680-paused-refused-upload-lost-its-response.md)
 - 1681 [After a router's pause, a request reached a domain's previous service](1681-leased-request-reached-a-domains-previous-service.md)
 - 1682 [A domain's move gave its queued requests `wake_timeout`](1682-domain-move-gave-wake-timeout.md)
+- 1690 [A domain's removal gives 404 for the service's other names (open)](1690-domain-removal-gives-other-names-404.md)
+- 1691 [After a domain's move, one connection reaches both revisions of a split (open)](1691-domain-move-splits-one-connection.md)
+- 1692 [Other spellings of a TLS offer get 502 from an h2c app (open)](1692-tls-offer-matches-one-spelling.md)
