@@ -108,3 +108,42 @@ The command for wakes, on a new VM. No wake failed. Times are in ms.
 
 The median wake takes 2.2 times as long as with 2161006. The p99 of single wakes is 181 ms, against 130 at 235c1b9, but it is the second slowest of 179 wakes, and no run compares those two commits on one VM.
 With both 2161006 and 453e2d62, the report labels Go, Express, FastAPI and Java with a database `boot`, and the rest `clone`. In the third run of 453e2d62, 3 of the 150,833 other requests were reported as cold. The cause was not investigated.
+
+## At 22935e92
+
+Each run executed the command for wakes and then that for warm requests, on one new VM. No wake failed, and no warm request. Times are in ms.
+The first pair of runs lost CPU time to the VM's host: the vCPUs waited 101, 3 and 1 s in the runs of 2161006, and 65, 9 and 9 s in those of 22935e92.
+
+| | 2161006 | 22935e92 |
+| --- | --- | --- |
+| Single wakes, p50 | 20.0, 23.6, 21.1 | 52.4, 45.0, 37.9 |
+| Their p99 | 96, 129, 77 | 168, 156, 128 |
+| Seven at once, p50 | 71, 90, 65 | 129, 130, 97 |
+| Their p99 | 175, 225, 155 | 234, 264, 298 |
+| First wakes, p50 | 30, 33, 26 | 47, 51, 40 |
+| Their p99 | 151, 146, 102 | 169, 203, 135 |
+| CPU time of a wake, its idle time and its release | 167, 172, 130 | 189, 187, 183 |
+| Host's CPUs busy | 46, 56, 47% | 60, 60, 56% |
+
+| p50 of | 2161006 | 22935e92 | 2161006, with a database | 22935e92, with a database |
+| --- | --- | --- | --- | --- |
+| Go | 9, 9, 7 | 13, 14, 12 | 12, 14, 11 | 24, 25, 21 |
+| Express | 11, 15, 11 | 15, 16, 13 | 18, 20, 18 | 46, 39, 42 |
+| Next.js | 29, 31, 30 | 56, 35, 31 | 33, 45, 32 | 91, 90, 81 |
+| FastAPI | 17, 25, 16 | 59, 47, 20 | 23, 24, 22 | 60, 64, 60 |
+| Django | 18, 21, 18 | 67, 79, 78 | 18, 22, 20 | 87, 75, 92 |
+| Java | 23, 31, 29 | 30, 33, 28 | 26, 35, 28 | 47, 49, 45 |
+
+The median wake takes 2.1 times as long as with 2161006. The start modes are the same as at 453e2d62. In the first run of 22935e92, 2 of the 150,833 other requests were reported as cold.
+
+| Warm requests | CPU per request, µs | p50 | p99 | Generator lag, p99 |
+| --- | --- | --- | --- | --- |
+| 2161006 | 80, 82, 67 | 2.39, 1.72, 1.41 | 13.3, 18.9, 6.2 | 3.2, 8.9, 0.8 |
+| nginx, beside 2161006 | 180, 176, 159 | 2.83, 1.39, 0.89 | 35.4, 7.9, 4.2 | 24.2, 1.0, 0.6 |
+| HAProxy, beside 2161006 | 204, 213, 184 | 3.44, 1.27, 0.95 | 25.9, 9.1, 4.4 | 16.8, 1.0, 0.6 |
+| 22935e92 | 188, 144, 155 | 3.36, 1.51, 1.33 | 14.8, 24.2, 23.2 | 3.2, 14.1, 12.0 |
+| nginx, beside 22935e92 | 178, 175, 165 | 1.16, 1.04, 0.98 | 6.6, 6.1, 5.2 | 0.9, 0.8, 0.8 |
+| HAProxy, beside 22935e92 | 210, 183, 193 | 1.38, 0.93, 1.01 | 7.8, 4.2, 4.9 | 1.2, 0.6, 0.7 |
+
+A warm request costs 1.9 times as much CPU as with 2161006, as it did at c60e16e. No run compares c60e16e and 22935e92 on one VM.
+[Benchmarks](../bench/README.md) counts a wait for one of the 256 connections as generator lag, as well as latency. So a high lag, here or at c60e16e, does not show that the generator was slow: slow responses that occupy every connection also cause it.
