@@ -30,8 +30,6 @@ type fakeApp struct {
 	start                     driver.StartDecision
 	cost                      driver.SuspensionCost
 	suspendError, resumeError error
-	hasPeerData               bool
-	holdsClosedConnection     bool
 	isBusy                    bool   // WaitUntilIdle blocks until its context ends
 	sleepOmissions            []bool // the arguments of PrepareIdleResume
 	bootDuration              time.Duration
@@ -42,7 +40,6 @@ type fakeApp struct {
 	calls, notifiedHomes []string
 	onPeerEvent          func(string)
 	requiresUrgentStop   bool // other stops have reserved the free memory
-	closedResumeCount    int  // the number of further resumes that find a closed connection
 }
 
 type fakeSnapshot struct {
@@ -90,9 +87,6 @@ func (a *fakeApp) Resume(ctx context.Context, spec driver.RestoreSpec) (driver.S
 	if a.requiresUrgentStop && !spec.IsUrgentStop {
 		err = driver.ErrIdleResumeLimit
 	}
-	if err == nil {
-		a.closedResumeCount--
-	}
 	a.mutex.Unlock()
 	if err != nil {
 		return nil, err
@@ -101,7 +95,6 @@ func (a *fakeApp) Resume(ctx context.Context, spec driver.RestoreSpec) (driver.S
 }
 
 func (*fakeApp) ListConnections() []string { return nil }
-func (a *fakeApp) HasPeerData() bool       { return a.hasPeerData }
 func (a *fakeApp) PrepareIdleResume(omitsSleep bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -110,18 +103,7 @@ func (a *fakeApp) PrepareIdleResume(omitsSleep bool) {
 
 func (*fakeApp) Discard() {}
 
-func (a *fakeApp) ShutDownConnections() {
-	a.recordCall("disconnect")
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.closedResumeCount = 1
-}
-
-func (a *fakeApp) HasClosedConnection() bool {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.closedResumeCount > 0
-}
+func (a *fakeApp) ShutDownConnections() { a.recordCall("disconnect") }
 
 func (p *fakeProcess) Suspend(ctx context.Context, spec driver.SuspendSpec) (driver.Suspended, error) {
 	time.Sleep(100 * time.Millisecond)
@@ -151,11 +133,10 @@ func (p *fakeProcess) WaitUntilIdle(ctx context.Context) {
 	}
 }
 
-func (p *fakeProcess) Reassign(driver.RestoreSpec)   { p.app.recordCall("reassign") }
-func (p *fakeProcess) HasOutboundConnection() bool   { return p.app.cost.ConnectionCount > 0 }
-func (p *fakeProcess) MayHoldClosedConnection() bool { return p.app.holdsClosedConnection }
-func (p *fakeProcess) Exited() <-chan struct{}       { return p.exited }
-func (p *fakeProcess) ReadCPUTime() time.Duration    { return time.Since(p.startTime) }
+func (p *fakeProcess) Reassign(driver.RestoreSpec) { p.app.recordCall("reassign") }
+func (p *fakeProcess) HasOutboundConnection() bool { return p.app.cost.ConnectionCount > 0 }
+func (p *fakeProcess) Exited() <-chan struct{}     { return p.exited }
+func (p *fakeProcess) ReadCPUTime() time.Duration  { return time.Since(p.startTime) }
 
 // fakeRequests is one request whose response arrives at responseTime, followed at once by three more.
 type fakeRequests struct{ responseTime time.Time }

@@ -19,7 +19,6 @@ func TestStopWaitsUntilTheHostCanResume(t *testing.T) {
 	for cause, expectedLockDuration := range map[error]time.Duration{driver.ErrNoCapacity: capacityTimeout, driver.ErrSurvivalExpired: 0} {
 		runTest(t, cause.Error(), func(f *fixture) {
 			require.True(f, endIdleInstance(f.startInstance()))
-			f.app.holdsClosedConnection = true
 			f.app.setResumeError(cause)
 			startTime := time.Now()
 			f.BeginBoot(serviceKey)()
@@ -32,43 +31,17 @@ func TestStopWaitsUntilTheHostCanResume(t *testing.T) {
 	}
 }
 
-func TestCloseByTheHostLeavesNoTimerOverdue(t *testing.T) {
+func TestStopAfterACloseByTheHostCountsTheTimeAsleep(t *testing.T) {
 	for _, cause := range []error{driver.ErrNoCapacity, driver.ErrSurvivalExpired} {
 		runTest(t, cause.Error(), func(f *fixture) {
 			require.True(f, endIdleInstance(f.startInstance()))
-			f.app.holdsClosedConnection = true
 			f.app.setResumeError(cause)
 			f.SetAdmissionDeadline(time.Second, false)
 			time.Sleep(2 * capacityTimeout)
 			f.app.setResumeError(nil)
 			time.Sleep(maxResumeRetryDelay)
 			f.requireCalls("start", "suspend", "disconnect", "resume", "deliver", "stop within 1s")
-			require.True(f, f.app.sleepOmissions[len(f.app.sleepOmissions)-1])
-		})
-	}
-}
-
-func TestStopOmitsTheSleepOnlyWhileAConnectionIsClosed(t *testing.T) {
-	for name, test := range map[string]struct {
-		cause                              error
-		closedResumeCount                  int
-		hasPeerData, holdsClosedConnection bool
-		expectedOmissions                  []bool
-	}{
-		"intact":           {cause: errFenced, expectedOmissions: []bool{false}},
-		"unread close":     {cause: errFenced, closedResumeCount: 1, holdsClosedConnection: true, expectedOmissions: []bool{true}},
-		"handled close":    {cause: errFenced, closedResumeCount: 1, expectedOmissions: []bool{true, false}},
-		"job and close":    {cause: errFenced, closedResumeCount: 1, hasPeerData: true, expectedOmissions: []bool{false}},
-		"second close":     {cause: errFenced, closedResumeCount: 2, expectedOmissions: []bool{true, true}},
-		"hazard and close": {cause: pausedTimersError("hazard"), closedResumeCount: 1, expectedOmissions: []bool{true}},
-	} {
-		runTest(t, name, func(f *fixture) {
-			require.True(f, endIdleInstance(f.startInstance()))
-			f.app.closedResumeCount, f.app.hasPeerData, f.app.holdsClosedConnection = test.closedResumeCount, test.hasPeerData, test.holdsClosedConnection
-			f.updateService(serviceKey, func(row *service) { f.stopEntryLocked(row, test.cause) })
-			f.Drain(f.Context())
-			require.Equal(f, test.expectedOmissions, f.app.sleepOmissions)
-			require.Contains(f, f.app.calls, "stop within 1s")
+			require.NotContains(f, f.app.sleepOmissions, true)
 		})
 	}
 }
@@ -88,7 +61,6 @@ func TestDrainGivesUpAResumeOnlyAfterTheLastRunningInstance(t *testing.T) {
 func TestDrainKeepsAnInstanceThatWaitsForOtherStops(t *testing.T) {
 	runTest(t, "other stops", func(f *fixture) {
 		require.True(f, endIdleInstance(f.startInstance()))
-		f.app.holdsClosedConnection = true
 		f.app.setResumeError(driver.ErrIdleResumeLimit)
 		time.AfterFunc(time.Hour, func() { f.app.setResumeError(nil) })
 		f.Drain(f.Context())
