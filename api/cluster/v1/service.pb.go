@@ -334,14 +334,11 @@ func (x *ServiceRecord) GetMovedDomains() []string {
 }
 
 type TrafficTarget struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	Percent  uint32                 `protobuf:"varint,2,opt,name=percent,proto3" json:"percent,omitempty"`
-	// Values of If-Modified-Since for which this revision could confirm a different file of another revision.
-	// Hosts remove a cache validation with such a date. The ranges may overlap.
-	AmbiguousDates []*DateRange `protobuf:"bytes,3,rep,name=ambiguous_dates,json=ambiguousDates,proto3" json:"ambiguous_dates,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Percent       uint32                 `protobuf:"varint,2,opt,name=percent,proto3" json:"percent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TrafficTarget) Reset() {
@@ -388,66 +385,6 @@ func (x *TrafficTarget) GetPercent() uint32 {
 	return 0
 }
 
-func (x *TrafficTarget) GetAmbiguousDates() []*DateRange {
-	if x != nil {
-		return x.AmbiguousDates
-	}
-	return nil
-}
-
-// DateRange includes both bounds.
-type DateRange struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	FirstUnixSeconds int64                  `protobuf:"varint,1,opt,name=first_unix_seconds,json=firstUnixSeconds,proto3" json:"first_unix_seconds,omitempty"`
-	LastUnixSeconds  int64                  `protobuf:"varint,2,opt,name=last_unix_seconds,json=lastUnixSeconds,proto3" json:"last_unix_seconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *DateRange) Reset() {
-	*x = DateRange{}
-	mi := &file_cluster_v1_service_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DateRange) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DateRange) ProtoMessage() {}
-
-func (x *DateRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_service_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DateRange.ProtoReflect.Descriptor instead.
-func (*DateRange) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_service_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *DateRange) GetFirstUnixSeconds() int64 {
-	if x != nil {
-		return x.FirstUnixSeconds
-	}
-	return 0
-}
-
-func (x *DateRange) GetLastUnixSeconds() int64 {
-	if x != nil {
-		return x.LastUnixSeconds
-	}
-	return 0
-}
-
 // RevisionRecord is immutable.
 type RevisionRecord struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -475,7 +412,7 @@ type RevisionRecord struct {
 
 func (x *RevisionRecord) Reset() {
 	*x = RevisionRecord{}
-	mi := &file_cluster_v1_service_proto_msgTypes[3]
+	mi := &file_cluster_v1_service_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +424,7 @@ func (x *RevisionRecord) String() string {
 func (*RevisionRecord) ProtoMessage() {}
 
 func (x *RevisionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_service_proto_msgTypes[3]
+	mi := &file_cluster_v1_service_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +437,7 @@ func (x *RevisionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevisionRecord.ProtoReflect.Descriptor instead.
 func (*RevisionRecord) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_service_proto_rawDescGZIP(), []int{3}
+	return file_cluster_v1_service_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RevisionRecord) GetRevision() uint64 {
@@ -621,7 +558,7 @@ type DomainRecord struct {
 
 func (x *DomainRecord) Reset() {
 	*x = DomainRecord{}
-	mi := &file_cluster_v1_service_proto_msgTypes[4]
+	mi := &file_cluster_v1_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +570,7 @@ func (x *DomainRecord) String() string {
 func (*DomainRecord) ProtoMessage() {}
 
 func (x *DomainRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_service_proto_msgTypes[4]
+	mi := &file_cluster_v1_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +583,7 @@ func (x *DomainRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DomainRecord.ProtoReflect.Descriptor instead.
 func (*DomainRecord) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_service_proto_rawDescGZIP(), []int{4}
+	return file_cluster_v1_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DomainRecord) GetStoreRevision() int64 {
@@ -729,14 +666,10 @@ const file_cluster_v1_service_proto_rawDesc = "" +
 	"\x0efirst_revision\x18\x11 \x01(\x04R\rfirstRevision\x120\n" +
 	"\x14previous_cap_version\x18\x15 \x01(\x04R\x12previousCapVersion\x128\n" +
 	"\x18previous_max_concurrency\x18\x16 \x01(\rR\x16previousMaxConcurrency\x12#\n" +
-	"\rmoved_domains\x18\x17 \x03(\tR\fmovedDomains\"\x8c\x01\n" +
+	"\rmoved_domains\x18\x17 \x03(\tR\fmovedDomains\"\\\n" +
 	"\rTrafficTarget\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
-	"\apercent\x18\x02 \x01(\rR\apercent\x12E\n" +
-	"\x0fambiguous_dates\x18\x03 \x03(\v2\x1c.cirrus.cluster.v1.DateRangeR\x0eambiguousDates\"e\n" +
-	"\tDateRange\x12,\n" +
-	"\x12first_unix_seconds\x18\x01 \x01(\x03R\x10firstUnixSeconds\x12*\n" +
-	"\x11last_unix_seconds\x18\x02 \x01(\x03R\x0flastUnixSeconds\"\x92\x05\n" +
+	"\apercent\x18\x02 \x01(\rR\apercentJ\x04\b\x03\x10\x04R\x0fambiguous_dates\"\x92\x05\n" +
 	"\x0eRevisionRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12!\n" +
 	"\fsnapshot_key\x18\x02 \x01(\tR\vsnapshotKey\x12'\n" +
@@ -783,27 +716,25 @@ func file_cluster_v1_service_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_v1_service_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cluster_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_cluster_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_cluster_v1_service_proto_goTypes = []any{
 	(AppProtocol)(0),       // 0: cirrus.cluster.v1.AppProtocol
 	(SuspendMode)(0),       // 1: cirrus.cluster.v1.SuspendMode
 	(*ServiceRecord)(nil),  // 2: cirrus.cluster.v1.ServiceRecord
 	(*TrafficTarget)(nil),  // 3: cirrus.cluster.v1.TrafficTarget
-	(*DateRange)(nil),      // 4: cirrus.cluster.v1.DateRange
-	(*RevisionRecord)(nil), // 5: cirrus.cluster.v1.RevisionRecord
-	(*DomainRecord)(nil),   // 6: cirrus.cluster.v1.DomainRecord
+	(*RevisionRecord)(nil), // 4: cirrus.cluster.v1.RevisionRecord
+	(*DomainRecord)(nil),   // 5: cirrus.cluster.v1.DomainRecord
 }
 var file_cluster_v1_service_proto_depIdxs = []int32{
-	5, // 0: cirrus.cluster.v1.ServiceRecord.revisions:type_name -> cirrus.cluster.v1.RevisionRecord
+	4, // 0: cirrus.cluster.v1.ServiceRecord.revisions:type_name -> cirrus.cluster.v1.RevisionRecord
 	3, // 1: cirrus.cluster.v1.ServiceRecord.traffic:type_name -> cirrus.cluster.v1.TrafficTarget
-	4, // 2: cirrus.cluster.v1.TrafficTarget.ambiguous_dates:type_name -> cirrus.cluster.v1.DateRange
-	0, // 3: cirrus.cluster.v1.RevisionRecord.protocol:type_name -> cirrus.cluster.v1.AppProtocol
-	1, // 4: cirrus.cluster.v1.RevisionRecord.suspend_mode:type_name -> cirrus.cluster.v1.SuspendMode
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0, // 2: cirrus.cluster.v1.RevisionRecord.protocol:type_name -> cirrus.cluster.v1.AppProtocol
+	1, // 3: cirrus.cluster.v1.RevisionRecord.suspend_mode:type_name -> cirrus.cluster.v1.SuspendMode
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_cluster_v1_service_proto_init() }
@@ -817,7 +748,7 @@ func file_cluster_v1_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_v1_service_proto_rawDesc), len(file_cluster_v1_service_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   5,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -68,8 +68,6 @@ type Repository struct {
 	bucketArtifactCount atomic.Int64
 	// manifestBytes bounds the total size of the manifests that are being parsed.
 	manifestBytes *semaphore.Weighted
-	// comparedManifestBytes is the same bound for CompareDates, which holds it while it reads blobs.
-	comparedManifestBytes *semaphore.Weighted
 
 	mutex sync.Mutex
 	// repairErrors has, by key, why the last repair left an artifact incomplete on this disk.
@@ -100,8 +98,6 @@ func New(config Config) *Repository {
 		repairErrors:   map[string]error{},
 		unrepairedKeys: map[string]bool{},
 		manifestBytes:  semaphore.NewWeighted(artifact.MaxBlobSize),
-
-		comparedManifestBytes: semaphore.NewWeighted(artifact.MaxBlobSize),
 	}
 	startRevision := config.Store.GetRevision()
 	config.Store.Artifacts.Observe(func(key string, previous, current *controllerv1.ArtifactRecord) {

@@ -70,7 +70,7 @@ func (d *Deployer) Deploy(ctx context.Context, key string, request *cirrusv1.Dep
 			if err := d.putCurrentSecrets(ctx, a, newFullTraffic(revision), spec); err != nil {
 				return 0, err
 			}
-			assignTraffic(a.record, d.addAmbiguousDates(ctx, a.record, newFullTraffic(revision), spec), spec.Settings)
+			assignTraffic(a.record, newFullTraffic(revision), spec.Settings)
 		}
 		d.config.Store.Specs.Put(a.txn, store.FormatSpecKey(key, revision), spec)
 		if err := d.pruneSpecs(ctx, a, spec); err != nil {
@@ -180,7 +180,7 @@ func (d *Deployer) planTraffic(ctx context.Context, a *attempt, traffic []*clust
 	if err := d.putCurrentSecrets(ctx, a, traffic, nil); err != nil {
 		return err
 	}
-	assignTraffic(a.record, d.addAmbiguousDates(ctx, a.record, traffic, nil), spec.Settings)
+	assignTraffic(a.record, traffic, spec.Settings)
 	project, _ := naming.SplitKey(a.record.Key)
 	return checkQuota(spec.Settings, d.config.Store.Projects.Get(project).GetQuota())
 }

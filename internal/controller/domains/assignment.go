@@ -63,32 +63,11 @@ func (r *Registry) planReplacement(txn *store.Transaction, previous, record *clu
 		record.PreviousServiceKeys = append(record.PreviousServiceKeys, r.removeMovedDomains(txn, record.Name)...)
 	} else {
 		service := r.store.Services.Get(record.ServiceKey)
-		if previous != nil && getLastServiceKey(previous) != record.ServiceKey {
-			markPastDatesAmbiguous(service)
-		}
 		r.putDomainList(txn, service, append(r.listNames(record.ServiceKey), record.Name))
 	}
 	r.store.Domains.Expect(txn, record.Name, previous.GetStoreRevision())
 	r.store.Domains.Put(txn, record.Name, record)
 	return nil
-}
-
-// getLastServiceKey returns the service of record, or the one that a tombstone had. It returns "" if that is unknown.
-func getLastServiceKey(record *clusterv1.DomainRecord) string {
-	if record.Deleted && len(record.PreviousServiceKeys) > 0 {
-		return record.PreviousServiceKeys[0]
-	}
-	return record.ServiceKey
-}
-
-// markPastDatesAmbiguous keeps service from answering 304 for a file that a client got from another service.
-func markPastDatesAmbiguous(service *clusterv1.ServiceRecord) {
-	for _, target := range service.Traffic {
-		// Merging would absorb the range into that of a split, which the next change of traffic drops.
-		now := time.Now().Unix()
-		laterDates := slices.DeleteFunc(target.AmbiguousDates, func(dates *clusterv1.DateRange) bool { return dates.LastUnixSeconds <= now })
-		target.AmbiguousDates = slices.Insert(laterDates, 0, &clusterv1.DateRange{LastUnixSeconds: now})
-	}
 }
 
 // removeMovedDomains removes names from the MovedDomains of at most maxFormerServiceCount

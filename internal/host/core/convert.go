@@ -7,7 +7,6 @@ import (
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/host/core/escrow"
 	"cirrus.example/cirrus/internal/host/core/gate"
-	"cirrus.example/cirrus/internal/model/dateset"
 	"cirrus.example/cirrus/internal/model/naming"
 )
 
@@ -29,12 +28,6 @@ func ConvertService(record *clusterv1.ServiceRecord) gate.Record {
 	if record.PreviousCapVersion+1 == record.CapVersion { // A controller that does not know these fields leaves them stale.
 		converted.PreviousCap = int(record.PreviousMaxConcurrency)
 	}
-	// A target inherits the dates of its predecessor, which still serves its existing connections.
-	var targetRanges []*clusterv1.DateRange
-	for _, target := range record.Traffic {
-		targetRanges = append(targetRanges, target.AmbiguousDates...)
-	}
-	supersededDates := dateset.New(targetRanges)
 	converted.Revisions = make([]gate.Revision, len(record.Revisions))
 	for i, revision := range record.Revisions {
 		converted.Revisions[i] = gate.Revision{
@@ -42,12 +35,10 @@ func ConvertService(record *clusterv1.ServiceRecord) gate.Record {
 			InstanceConcurrency: revision.InstanceConcurrency,
 			IdleTimeout:         time.Duration(revision.IdleTimeoutNanos),
 			Deadline:            time.Duration(revision.DeadlineNanos),
-			AmbiguousDates:      supersededDates,
 		}
 		for _, target := range record.Traffic {
 			if target.Revision == revision.Revision {
 				converted.Revisions[i].Weight += uint16(target.Percent)
-				converted.Revisions[i].AmbiguousDates = dateset.New(target.AmbiguousDates)
 			}
 		}
 		converted.Revisions[i].IsPreviewDisabled = converted.Revisions[i].Weight == 0 && !slices.Contains(record.PreviewRevisions, revision.Revision)

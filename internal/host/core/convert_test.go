@@ -2,22 +2,21 @@ package core
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 )
 
-func TestSupersededRevisionKeepsAmbiguousDates(t *testing.T) {
+func TestStoredTrafficTargetWithReservedFieldOpens(t *testing.T) {
+	// revision: 2, percent: 100, and one range in the reserved field 3.
+	const stored = "\x08\x02\x10\x64\x1a\x04\x08\x0a\x10\x14"
+	target := new(clusterv1.TrafficTarget)
+	require.NoError(t, proto.Unmarshal([]byte(stored), target))
 	record := ConvertService(&clusterv1.ServiceRecord{
-		Revisions: []*clusterv1.RevisionRecord{{Revision: 1}, {Revision: 2}, {Revision: 3}},
-		Traffic: []*clusterv1.TrafficTarget{
-			{Revision: 2, Percent: 50, AmbiguousDates: []*clusterv1.DateRange{{FirstUnixSeconds: 10, LastUnixSeconds: 10}}},
-			{Revision: 3, Percent: 50},
-		},
+		Revisions: []*clusterv1.RevisionRecord{{Revision: 2}},
+		Traffic:   []*clusterv1.TrafficTarget{target},
 	})
-	require.True(t, record.Revisions[0].AmbiguousDates.Contains(time.Unix(10, 0)))
-	require.False(t, record.Revisions[0].AmbiguousDates.Contains(time.Unix(11, 0)))
-	require.Nil(t, record.Revisions[2].AmbiguousDates)
+	require.EqualValues(t, 100, record.Revisions[0].Weight)
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/cluster/pki"
-	"cirrus.example/cirrus/internal/model/dateset"
 	"cirrus.example/cirrus/internal/transport/session"
 )
 
@@ -55,8 +54,6 @@ type Decision struct {
 	// Deadline is the longest life of the stream, counted from Acquire. The
 	// forwarder enforces it; the queue and wake timeouts are the Admitter's.
 	Deadline time.Duration
-	// AmbiguousDates accompanies Endpoint. See removeAmbiguousValidation.
-	AmbiguousDates *dateset.Set
 }
 
 // Lease is a granted lease, or a position in the queue for one.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/model/dateset"
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/transport/reactor"
 	"cirrus.example/cirrus/internal/transport/session"
@@ -49,7 +48,6 @@ type exchange struct {
 	holdTime  time.Duration // set if the first decision has no instance
 	charge    quotaCharge
 
-	ambiguousDates     *dateset.Set
 	clientConnectionID uint64
 	requestBodyBytes   int64 // received from the router
 	interimHeadBytes   int32
@@ -104,7 +102,7 @@ func (e *exchange) applyDecision(decision *Decision) {
 		e.stream.WriteLeased(&decision.Leased)
 	case decision.Leased.Revision != 0:
 		e.leased, e.deadline, e.isLeasedDeferred = decision.Leased, decision.Deadline, true
-		e.endpoint, e.ambiguousDates = decision.Endpoint, decision.AmbiguousDates
+		e.endpoint = decision.Endpoint
 		e.leased.IsRestoring = e.endpoint == nil || e.watchOverlappedRestore()
 		if e.leased.IsRestoring || !e.mayDeferLeased || e.isHeld {
 			e.sendDeferredLeased()
@@ -227,7 +225,6 @@ func (e *exchange) sendRequest(head *session.RequestHead) {
 	if head.Framing != session.BodyNone || e.endpoint.protocol == ProtocolH2C {
 		e.connection.prepareForStreaming()
 	}
-	head.Text = removeAmbiguousValidation(head.Text, e.ambiguousDates)
 	target := e.connection.upstream
 	if target.sendHead(head); e.early == nil {
 		return

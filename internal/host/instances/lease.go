@@ -92,7 +92,7 @@ func (s *Shell) convertDecisionLocked(decision *gate.Decision) (result forwarder
 		if decision.Woke {
 			leased.wake.recordLease(decision.Waited)
 		}
-		result.Endpoint, result.Deadline, result.AmbiguousDates = leased.endpoint, decision.Deadline, decision.AmbiguousDates
+		result.Endpoint, result.Deadline = leased.endpoint, decision.Deadline
 		result.Leased.Instance = leased.name
 	case gate.Rejected:
 		if decision.Retry != session.RetryUnpinned {

@@ -266,7 +266,7 @@ func (l *lease) buildDecision(status Status, now time.Duration) Decision {
 	decision.IsOverloaded, decision.UsesReplicas = l.service.grant.IsOverloaded, l.service.grant.UsesReplicas
 	if l.pool != nil {
 		decision.Revision = l.pool.revision.Number
-		decision.Deadline, decision.AmbiguousDates = l.pool.revision.Deadline, l.pool.revision.AmbiguousDates
+		decision.Deadline = l.pool.revision.Deadline
 		decision.Superseded = l.pool.revision.Weight == 0 && !l.isPreview && !l.isRamped
 	}
 	return decision

@@ -14,7 +14,6 @@ package gate
 import (
 	"time"
 
-	"cirrus.example/cirrus/internal/model/dateset"
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/model/naming"
 	"cirrus.example/cirrus/internal/transport/session"
@@ -77,8 +76,6 @@ type Revision struct {
 	IdleTimeout         time.Duration
 	// Deadline limits the duration of a lease.
 	Deadline time.Duration
-	// AmbiguousDates is TrafficTarget.ambiguous_dates. A superseded revision has those of all targets.
-	AmbiguousDates *dateset.Set
 }
 
 // Request asks for a lease.
@@ -131,8 +128,6 @@ type Decision struct {
 	WaitTimeout time.Duration
 	// Deadline is the revision's limit on the lease's duration, which the caller enforces.
 	Deadline time.Duration
-	// AmbiguousDates is that of the Revision.
-	AmbiguousDates *dateset.Set
 	// Hosts lists, for Rejected, the hosts to try next.
 	Hosts []string
 }
