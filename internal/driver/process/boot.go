@@ -42,42 +42,39 @@ func (d *Driver) startFromBootPlan(ctx context.Context, spec driver.RestoreSpec)
 func (d *Driver) bootInstance(ctx context.Context, plan *bootPlan, spec driver.RestoreSpec, options restoreOptions,
 	prepare func(context.Context, *instance) error,
 ) (*instance, error) {
-	pool, err := d.admitSandbox()
-	if err != nil {
-		return nil, err
-	}
-	limits := applyDefaultLimits(spec.Limits)
-	var box *sandbox.Sandbox
+	source := &snapshot{secrets: newSecretList(plan.Secrets), manifest: &manifest{
+		AfterRestorePath: plan.AfterRestorePath, UsesH2C: plan.UsesH2C, IsForkingServer: plan.IsForkingServer,
+		HasTimerIO: plan.HasTimerIO, IsNeverQuiescent: plan.IsNeverQuiescent, HasEventLoop: plan.HasEventLoop,
+	}}
+	options.startMethod = sandbox.StartByBoot
 	if spec.SnapshotPath == "" {
-		box, err = pool.CreateBootSandbox(limits)
-	} else {
-		box, err = pool.Acquire(ctx, limits)
-	}
-	if err != nil {
-		return nil, classifyError(err)
-	}
-	if spec.SnapshotPath == "" && !options.omitsMACAddress {
-		if err := box.SetMACAddress(ctx, sandbox.NewMACAddress()); err != nil {
-			box.Discard()
+		options.startMethod = sandbox.StartByBuildBoot
+		if !options.omitsMACAddress {
+			options.macAddress = sandbox.NewMACAddress()
+		}
+		var err error
+		if source.layer, err = d.layers.createPythonPreloadLayer(spec.ArtifactDirectory); err != nil {
 			return nil, classifyError(err)
 		}
+		defer source.layer.close()
 	}
-	preloadLayer, err := d.mountBootLayers(ctx, box, spec)
+	if err := source.layer.addInstance(); err != nil {
+		return nil, err
+	}
+	booted, err := d.createInstance(ctx, source, spec, options)
 	if err != nil {
-		box.Discard()
-		return nil, classifyError(err)
+		source.layer.removeInstance()
+		return nil, err
 	}
-	booted := d.newInstance(box, &snapshot{secrets: newSecretList(plan.Secrets), manifest: &manifest{AfterRestorePath: plan.AfterRestorePath, UsesH2C: plan.UsesH2C, IsForkingServer: plan.IsForkingServer}}, spec, options)
-	booted.snapshot.manifest.HasTimerIO, booted.snapshot.manifest.IsNeverQuiescent = plan.HasTimerIO, plan.IsNeverQuiescent
-	booted.snapshot.manifest.HasEventLoop = plan.HasEventLoop
-	booted.snapshot.layer = preloadLayer
+	booted.startMonitoring()
+	environment := buildEnvironment(plan.Environment, applyDefaultLimits(spec.Limits))
 	booted.origin.sources = newSourceBaseline(plan.SourceDirectories)
 	var bootError error
 	go booted.supervise(func() error {
 		if spec.IsBackground {
 			defer time.AfterFunc(plan.BootTimeout/yieldTimeoutDivisor, func() { booted.setBackground(false) }).Stop()
 		}
-		if bootError = box.Boot(ctx, plan.Command, buildEnvironment(plan.Environment, limits)); bootError == nil {
+		if bootError = booted.sandbox.Boot(ctx, plan.Command, environment); bootError == nil {
 			bootError = booted.completeBoot(ctx, prepare)
 			if bootError != nil && options.hasNetwork() { // An app can take jobs without ever being ready.
 				booted.Stop(booted.getShutdownTimeout())
@@ -94,27 +91,6 @@ func (d *Driver) bootInstance(ctx context.Context, plan *bootPlan, spec driver.R
 		return nil, attributeToApp(bootError)
 	}
 	return booted, nil
-}
-
-// mountBootLayers mounts the app's directory. Only the boot from which a build makes the snapshot
-// needs the Python preload. After a success, the caller must call preloadLayer.removeInstance.
-func (d *Driver) mountBootLayers(ctx context.Context, box *sandbox.Sandbox, spec driver.RestoreSpec) (preloadLayer *extractedLayer, err error) {
-	if spec.SnapshotPath == "" {
-		if preloadLayer, err = d.layers.createPythonPreloadLayer(spec.ArtifactDirectory); err != nil {
-			return nil, err
-		}
-	}
-	defer preloadLayer.close()
-	layers := []string{spec.ArtifactDirectory}
-	if preloadLayer != nil {
-		layers = []string{preloadLayer.formatPath(), spec.ArtifactDirectory}
-	}
-	upper, err := box.MountApp(ctx, layers)
-	if err != nil {
-		return nil, err
-	}
-	upper.Close()
-	return preloadLayer, preloadLayer.addInstance()
 }
 
 func (i *instance) completeBoot(ctx context.Context, prepare func(context.Context, *instance) error) error {

@@ -18,7 +18,6 @@ import (
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/crashwatch"
 	"cirrus.example/cirrus/internal/driver/sandbox"
-	"cirrus.example/cirrus/internal/driver/sandbox/egress"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 )
 
@@ -52,20 +51,40 @@ type instance struct {
 	endObservedAt  map[int]time.Time // by pid: when IsCrashing first saw that the process had ended
 }
 
-// newInstance must precede the start of the app in box.
-func (d *Driver) newInstance(box *sandbox.Sandbox, source *snapshot, spec driver.RestoreSpec, options restoreOptions) *instance {
-	restored := make(chan struct{})
-	reportCreated(box, spec, restored)
+// createInstance returns an instance whose app has not started.
+func (d *Driver) createInstance(ctx context.Context, source *snapshot, spec driver.RestoreSpec, options restoreOptions) (*instance, error) {
+	getPool := d.admitSandbox
+	if options.isResume {
+		getPool = d.getPool // admitSandbox would refuse the result of reserveForIdleResume
+	}
+	pool, err := getPool()
+	if err != nil {
+		return nil, classifyError(err)
+	}
 	log := &instanceLog{sink: spec.Log}
-	box.EnableEgress(egress.Tenant{Project: spec.Project, WriteNotice: log.writeNotice, Kept: options.connections, IsIsolated: options.isolatesEgress})
-	created := &instance{
+	box, err := pool.Create(ctx, buildSandboxSpec(source, spec, options, log))
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	return &instance{
 		sandbox: box, snapshot: source, log: log, origin: instanceOrigin{driver: d, spec: spec, reservation: options.reservation},
 		output:   outputFilter{sink: log.writeChunk, secrets: source.ListSecrets(), withheld: make(chan []byte, 1), inherited: options.withheldOutput},
-		restored: restored, exited: make(chan struct{}), waitForSandbox: sync.OnceValue(box.Wait),
-		wakeEnded: make(chan struct{}), createTime: time.Now(),
-	}
-	created.trackCrashes(d.processMonitor)
-	return created
+		restored: make(chan struct{}), exited: make(chan struct{}), waitForSandbox: sync.OnceValue(box.Wait),
+		wakeEnded: make(chan struct{}),
+	}, nil
+}
+
+// startMonitoring must directly precede the start of the app.
+func (i *instance) startMonitoring() {
+	reportCreated(i.sandbox, i.origin.spec, i.restored)
+	i.createTime = time.Now()
+	i.trackCrashes(i.origin.driver.processMonitor)
+}
+
+func (i *instance) stopMonitoring() {
+	i.sandbox.SetFailureObserver(nil)
+	i.crashes.Close()
+	i.sockets.Close()
 }
 
 // supervise owns the sandbox until its release. completeStart returns the result of the restore or boot.
@@ -86,9 +105,7 @@ func (i *instance) supervise(completeStart func() error) {
 		i.sandbox.SendSignal(unix.SIGKILL)
 	}
 	exitError := i.waitForSandbox()
-	i.sandbox.SetFailureObserver(nil)
-	i.crashes.Close()
-	i.sockets.Close()
+	i.stopMonitoring()
 	waitForOutput()
 	if restoreError == nil && !i.origin.isSuspended.Load() {
 		i.reportDiscardedFiles(readyTime)

@@ -3,7 +3,6 @@
 package process
 
 import (
-	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -94,11 +93,11 @@ func (r *retainedFiles) releaseFiles(references []*retainedFile) {
 	}
 }
 
-// mountReplacedFiles makes the restore in box use the old version of each file that has been replaced or deleted.
-func (r *retainedFiles) mountReplacedFiles(ctx context.Context, box *sandbox.Sandbox, references []*retainedFile) (isMounted bool, err error) {
+// findReplacedFiles returns the old version of each file that has been replaced or deleted, or nil if there is none.
+func (r *retainedFiles) findReplacedFiles(references []*retainedFile) *sandbox.ReplacedFiles {
 	replaced := slices.DeleteFunc(slices.Clone(references), func(retained *retainedFile) bool { return retained.isEqualTo(os.Lstat(retained.path)) })
 	if len(replaced) == 0 {
-		return false, nil
+		return nil
 	}
 	paths := map[string]string{}
 	for _, retained := range replaced {
@@ -112,10 +111,7 @@ func (r *retainedFiles) mountReplacedFiles(ctx context.Context, box *sandbox.San
 		}
 		return nil
 	}
-	if writeCopies(r.directory) != nil { // The disk may be full. Memory comes second, since instances share the copies on the disk.
-		return true, box.CopyReplacedFiles(ctx, writeCopies, paths)
-	}
-	return true, box.MountReplacedFiles(ctx, r.directory, paths)
+	return &sandbox.ReplacedFiles{Paths: paths, WriteCopies: writeCopies, SharedDirectory: r.directory}
 }
 
 // writeCopy does nothing if the copy exists. A file that was modified in place keeps its new time, so the restore refuses it.

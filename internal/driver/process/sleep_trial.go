@@ -181,16 +181,12 @@ func (t sleepTrial) inspectWake(ctx context.Context, monotonicOffset, wallOffset
 		return err
 	}
 	defer releaseMemory()
-	box, err := t.driver.acquireSandbox(ctx, t.spec.Limits)
+	options := restoreOptions{isolatesEgress: true, wallClockOffset: wallOffset}
+	trial, err := t.driver.createInstance(ctx, &source, t.spec, options)
 	if err != nil {
-		return classifyError(err)
+		return err
 	}
-	if err := box.AdvanceWallClock(ctx, wallOffset); err != nil {
-		box.Discard()
-		return classifyError(err)
-	}
-	trial, err := t.driver.restoreInSandbox(ctx, box, &source, t.spec, restoreOptions{isolatesEgress: true})
-	if err != nil {
+	if err := trial.restoreImage(ctx, options); err != nil {
 		return attributeToApp(err)
 	}
 	defer trial.killAndWait()

@@ -19,6 +19,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/sandbox"
 	"cirrus.example/cirrus/internal/driver/sandbox/layer"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 	"cirrus.example/cirrus/internal/util/intern"
 )
 
@@ -186,25 +187,15 @@ func (s *snapshot) getImage(spec driver.RestoreSpec) *image.Image {
 	return &image.Image{Path: spec.SnapshotPath, Key: spec.EncryptionKey, WorkingSetPath: spec.WorkingSetPath, Metadata: s.metadata}
 }
 
-// prepareFiles precedes the restore in box. After it succeeds, the caller must call s.layer.removeInstance.
-func (s *snapshot) prepareFiles(box *sandbox.Sandbox, spec driver.RestoreSpec) error {
-	if err := s.sources.checkSources(s.getImage(spec)); err != nil {
-		return err
-	}
+// describeRestore returns the argument of Sandbox.StartRestore.
+func (s *snapshot) describeRestore(spec driver.RestoreSpec, mode plan.Mode) sandbox.Snapshot {
+	stored := sandbox.Snapshot{Image: s.getImage(spec), Mode: mode, ExpectedLoadBytes: s.lastLoadBytes.Load()}
 	if s.hasUpperArchive {
-		err := readAttachment(s.getImage(spec), func(_ storedManifest, archive io.Reader) error { return box.RestoreUpperDirectory(archive) })
-		if err != nil {
-			return fmt.Errorf("restore the files that the app wrote: %w", err)
+		stored.ReadUpperArchive = func(extract func(io.Reader) error) error {
+			return readAttachment(s.getImage(spec), func(_ storedManifest, archive io.Reader) error { return extract(archive) })
 		}
 	}
-	return s.layer.addInstance()
-}
-
-func (s *snapshot) listLayers(artifactDirectory string) []string {
-	if s.layer == nil {
-		return []string{artifactDirectory}
-	}
-	return []string{s.layer.formatPath(), artifactDirectory}
+	return stored
 }
 
 // GetStartDecision implements driver.Snapshot.

@@ -6,9 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -20,30 +18,11 @@ import (
 // ErrInvalidCommand means that the app's command could not be executed.
 var ErrInvalidCommand = errors.New("cannot execute the command")
 
-// MountApp mounts layers, uppermost first, as the app's directory of a boot
-// sandbox. It returns the overlay's upper directory, which receives every change
-// that the app makes there.
-func (s *Sandbox) MountApp(ctx context.Context, layers []string) (*os.Root, error) {
-	program := syscallvm.NewProgram()
-	addTransfer(program, program.CallResult("open the upper directory", unix.SYS_OPEN, upperDirectory, unix.O_PATH))
-	trees, err := s.addMountApp(program, layers)
-	if err != nil {
-		return nil, err
-	}
-	defer closeDescriptors(trees)
-	descriptors, err := s.channel.Run(ctx, program, trees...)
-	if err != nil {
-		return nil, err
-	}
-	defer closeDescriptors(descriptors)
-	return os.OpenRoot("/proc/self/fd/" + strconv.Itoa(descriptors[0]))
-}
-
-// Boot executes command, after MountApp. A command name without a slash is
-// looked up in the PATH of environment.
+// Boot executes command. A command name without a slash is looked up in the PATH of environment.
 func (s *Sandbox) Boot(ctx context.Context, command, environment []string) error {
+	s.assignEgress()
 	program := syscallvm.NewProgram()
-	if s.target != nil { // from Pool.Acquire: init has already forked the app's root process
+	if s.target != nil { // StartByBoot: init has already forked the app's root process
 		s.scheduleCPUWeightReset(0)
 		restore.AddExecutePreparation(program)
 		addDropCapabilities(program)

@@ -21,18 +21,13 @@ type Hostnames struct {
 	AtBoot string `json:"at_boot"`
 }
 
-func newHostnames() Hostnames {
-	name := rootfs.Hostname + "-" + strings.ToLower(rand.Text()[:12])
-	return Hostnames{Own: name, AtBoot: name}
+func completeHostnames(names Hostnames) Hostnames {
+	own := cmp.Or(names.Own, rootfs.Hostname+"-"+strings.ToLower(rand.Text()[:12]))
+	return Hostnames{Own: own, AtBoot: cmp.Or(names.AtBoot, own)}
 }
 
-// Hostnames returns the sandbox's names, which are random unless SetHostnames was called.
+// Hostnames returns the sandbox's names.
 func (s *Sandbox) Hostnames() Hostnames { return s.hostnames }
-
-// SetHostnames precedes StartRestore. An empty names.Own stays random.
-func (s *Sandbox) SetHostnames(names Hostnames) {
-	s.hostnames = Hostnames{Own: cmp.Or(names.Own, s.hostnames.Own), AtBoot: names.AtBoot}
-}
 
 // addHostnames requires the root of the scratch filesystem as the working directory. The size
 // and time of each file are constant, because a snapshot identifies an open file by them.

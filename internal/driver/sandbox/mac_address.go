@@ -24,12 +24,12 @@ func NewMACAddress() MACAddress {
 	return address
 }
 
-// MACAddress returns the sandbox's address, which is initially random, or zero after Pool.CreateBootSandbox.
+// MACAddress returns the sandbox's address. See Identity.MACAddress.
 func (s *Sandbox) MACAddress() MACAddress { return s.macAddress }
 
-// SetMACAddress precedes Boot or StartRestore, because the kernel drops packets that are sent during the change.
+// setMACAddress precedes Boot or StartRestore, because the kernel drops packets that are sent during the change.
 // It ignores the zero address, which the kernel refuses.
-func (s *Sandbox) SetMACAddress(ctx context.Context, address MACAddress) error {
+func (s *Sandbox) setMACAddress(ctx context.Context, address MACAddress) error {
 	if address == (MACAddress{}) {
 		return nil
 	}

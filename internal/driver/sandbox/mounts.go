@@ -3,6 +3,7 @@
 package sandbox
 
 import (
+	"context"
 	"fmt"
 	"strconv"
 	"strings"
@@ -60,7 +61,7 @@ func (s *Sandbox) openLayer(directory string, isArtifact bool) (int, error) {
 	return s.pool.access.openLayer(s.slot, descriptor, "")
 }
 
-// DisableLookupThrottle is artifactfs.Filesystem.AddBoot. It follows MountApp, and enableThrottle must precede Release.
+// DisableLookupThrottle is artifactfs.Filesystem.AddBoot. enableThrottle must precede Release.
 func (s *Sandbox) DisableLookupThrottle() (enableThrottle func()) {
 	if s.pool.artifacts == nil {
 		return func() {}
@@ -68,10 +69,24 @@ func (s *Sandbox) DisableLookupThrottle() (enableThrottle func()) {
 	return s.pool.artifacts.AddBoot(s.artifactDirectory)
 }
 
-// addMountApp mounts a writable overlay of layers, uppermost first, as the app's
-// directory and enters it. The caller sends the returned descriptors with
-// program, and then closes them.
-func (s *Sandbox) addMountApp(program *syscallvm.Program, layers []string) (descriptors []int, err error) {
+func (s *Sandbox) mountRoot(ctx context.Context) error {
+	program := syscallvm.NewProgram()
+	trees, err := s.addMountRoot(program)
+	if err != nil {
+		return err
+	}
+	defer closeDescriptors(trees)
+	_, err = s.channel.Run(ctx, program, trees...)
+	return err
+}
+
+// addMountRoot mounts a writable overlay as the app's directory and enters it. The
+// caller sends the returned descriptors with program, and then closes them.
+func (s *Sandbox) addMountRoot(program *syscallvm.Program) (descriptors []int, err error) {
+	layers := []string{s.spec.Root.ArtifactDirectory}
+	if s.spec.Root.ExtraLayer != "" {
+		layers = []string{s.spec.Root.ExtraLayer, s.spec.Root.ArtifactDirectory}
+	}
 	s.addMountView(program)
 	s.addHostnames(program)
 	names := make([]string, len(layers))

@@ -154,20 +154,15 @@ func (p *Pool) detectFeatures() error {
 	if _, err := openHostNetwork(); err != nil {
 		return fmt.Errorf("open the host's network namespace: %w", err)
 	}
-	sandbox, err := p.Acquire(p.context, p.config.DefaultLimits)
-	if err != nil {
-		return err
+	root := Root{ArtifactDirectory: filepath.Join(p.config.RootDirectory, rootfs.AppDirectory)}
+	sandbox, err := p.Create(p.context, Spec{StartMethod: StartByBoot, Limits: p.config.DefaultLimits, Root: root})
+	if err == nil {
+		sandbox.Discard()
 	}
-	defer sandbox.Discard()
-	upper, err := sandbox.MountApp(p.context, []string{filepath.Join(p.config.RootDirectory, rootfs.AppDirectory)})
-	if err != nil {
-		return err
-	}
-	return upper.Close()
+	return err
 }
 
-// Acquire returns a sandbox for StartRestore.
-func (p *Pool) Acquire(ctx context.Context, limits cgroup.Limits) (*Sandbox, error) {
+func (p *Pool) acquireSandbox(ctx context.Context, limits cgroup.Limits) (*Sandbox, error) {
 	sandbox, err := p.takeSandbox(ctx)
 	if err != nil {
 		return nil, err
@@ -179,11 +174,6 @@ func (p *Pool) Acquire(ctx context.Context, limits cgroup.Limits) (*Sandbox, err
 	// cgroup above the new limit.
 	p.destroySandbox(sandbox)
 	return p.createWithLimits(limits, useForRestore)
-}
-
-// CreateBootSandbox returns a new sandbox for MountApp and Boot.
-func (p *Pool) CreateBootSandbox(limits cgroup.Limits) (*Sandbox, error) {
-	return p.createWithLimits(limits, useForBoot)
 }
 
 func (p *Pool) createWithLimits(limits cgroup.Limits, use sandboxUse) (*Sandbox, error) {

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
 	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
 )
 
@@ -46,7 +45,7 @@ func startPool(t *testing.T) *Pool {
 }
 
 func acquireSandbox(t *testing.T, pool *Pool) *Sandbox {
-	sandbox, err := pool.Acquire(t.Context(), cgroup.Limits{})
+	sandbox, err := pool.Create(t.Context(), Spec{})
 	require.NoError(t, err)
 	return sandbox
 }
@@ -146,7 +145,7 @@ func TestCancelledAcquireLosesNoSandbox(t *testing.T) {
 	pool := startPool(t)
 	for index := range 100 {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Duration(index)*20*time.Microsecond)
-		if sandbox, err := pool.Acquire(ctx, cgroup.Limits{}); err == nil {
+		if sandbox, err := pool.Create(ctx, Spec{}); err == nil {
 			sandbox.Discard()
 		} else {
 			require.ErrorIs(t, err, context.DeadlineExceeded)

@@ -11,11 +11,28 @@ import (
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
 
-// ReplacedFilesDirectory is the mount point of MountReplacedFiles. The sandboxes' root must have it.
+// ReplacedFilesDirectory is the mount point of ReplacedFiles. The sandboxes' root must have it.
 const ReplacedFilesDirectory = "/etc/cirrus/replaced"
 
-// MountReplacedFiles mounts directory, and applies restore.Target.ReplacePaths. It precedes StartRestore.
-func (s *Sandbox) MountReplacedFiles(ctx context.Context, directory string, paths map[string]string) error {
+// ReplacedFiles are previous versions of the host's files.
+type ReplacedFiles struct {
+	// Paths is the argument of restore.Target.ReplacePaths. Its values are below ReplacedFilesDirectory.
+	Paths map[string]string
+	// WriteCopies creates those files in directory, unless they exist.
+	WriteCopies func(directory string) error
+	// SharedDirectory is the directory of the host in which instances share the copies.
+	SharedDirectory string
+}
+
+func (s *Sandbox) provideReplacedFiles(ctx context.Context, files *ReplacedFiles) error {
+	s.target.ReplacePaths(files.Paths)
+	if files.WriteCopies(files.SharedDirectory) != nil { // The disk may be full.
+		return s.copyReplacedFiles(ctx, files.WriteCopies)
+	}
+	return s.mountReplacedFiles(ctx, files.SharedDirectory)
+}
+
+func (s *Sandbox) mountReplacedFiles(ctx context.Context, directory string) error {
 	tree, err := s.openLayer(directory, false)
 	if err != nil {
 		return err
@@ -24,13 +41,12 @@ func (s *Sandbox) MountReplacedFiles(ctx context.Context, directory string, path
 	program := syscallvm.NewProgram()
 	program.Call("attach the replaced files", unix.SYS_MOVE_MOUNT, syscallvm.Received(0), "", unix.AT_FDCWD, ReplacedFilesDirectory, unix.MOVE_MOUNT_F_EMPTY_PATH)
 	addClose(program, syscallvm.Received(0))
-	s.target.ReplacePaths(paths)
 	_, err = s.channel.Run(ctx, program, tree)
 	return err
 }
 
-// CopyReplacedFiles is MountReplacedFiles with a new tmpfs, which writeFiles fills through the path directory.
-func (s *Sandbox) CopyReplacedFiles(ctx context.Context, writeFiles func(directory string) error, paths map[string]string) error {
+// copyReplacedFiles mounts a new tmpfs, which writeFiles fills through the path directory.
+func (s *Sandbox) copyReplacedFiles(ctx context.Context, writeFiles func(directory string) error) error {
 	const flags = unix.MS_NOSUID | unix.MS_NODEV
 	program := syscallvm.NewProgram()
 	program.Call("mount a tmpfs for the replaced files", unix.SYS_MOUNT, "replaced", ReplacedFilesDirectory, "tmpfs", flags, "mode=700")
@@ -45,7 +61,6 @@ func (s *Sandbox) CopyReplacedFiles(ctx context.Context, writeFiles func(directo
 	}
 	program = syscallvm.NewProgram()
 	program.Call("make that tmpfs read-only", unix.SYS_MOUNT, 0, ReplacedFilesDirectory, 0, unix.MS_REMOUNT|unix.MS_RDONLY|flags, 0)
-	s.target.ReplacePaths(paths)
 	_, err = s.channel.Run(ctx, program)
 	return err
 }

@@ -12,8 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
 
-// AdvanceWallClock applies restore.AddWallClockOffset. It precedes StartRestore.
-func (s *Sandbox) AdvanceWallClock(ctx context.Context, offset time.Duration) error {
+func (s *Sandbox) advanceWallClock(ctx context.Context, offset time.Duration) error {
 	program := syscallvm.NewProgram()
 	if err := restore.AddWallClockOffset(program, int32(offset/time.Second)); err != nil {
 		return err

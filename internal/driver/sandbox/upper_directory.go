@@ -13,9 +13,9 @@ import (
 	"cirrus.example/cirrus/internal/driver/sandbox/layer"
 )
 
-// RestoreUpperDirectory recreates the changes that layer.Archive saved. It precedes StartRestore.
+// restoreUpperDirectory recreates the changes that layer.Archive saved.
 // As a lower layer they would differ in their whiteouts, shared mappings and renames of directories.
-func (s *Sandbox) RestoreUpperDirectory(archive io.Reader) error {
+func (s *Sandbox) restoreUpperDirectory(archive io.Reader) error {
 	upper, err := s.OpenUpperDirectory()
 	if err != nil {
 		return err
