@@ -7,6 +7,8 @@ package driver
 import (
 	"context"
 	"time"
+
+	"cirrus.example/cirrus/internal/model/imagefs"
 )
 
 // Driver builds and restores snapshots. All methods are safe for concurrent use.
@@ -149,6 +151,8 @@ type BuildSpec struct {
 	// runs as another user: the directory and its contents must be readable by
 	// all (0755 and 0644), while its parents may be private.
 	ArtifactDirectory string
+	// Image, if set, replaces ArtifactDirectory and the host's files.
+	Image *imagefs.Root
 	// OutputPath names the file to create or truncate, and may be
 	// /proc/self/fd/N. The snapshot is that one file, which may be renamed or
 	// copied to other hosts. The caller makes it durable.
@@ -161,6 +165,8 @@ type BuildSpec struct {
 	Command     []string
 	Environment []string // KEY=VALUE; the driver adds PORT, and defaults for PATH and HOME
 	Limits      Limits
+	// Port is the TCP port on which the app listens. Zero selects 8080.
+	Port int
 
 	// ReadinessPath is polled with GET until its status is below 400. If it is
 	// empty, the app is ready when it accepts a connection.
@@ -207,8 +213,10 @@ type RestoreSpec struct {
 	// ArtifactDirectory has the same contents as at the build, at any path. It
 	// must exist until the instance exits.
 	ArtifactDirectory string
-	Limits            Limits
-	Log               LogSink // optional
+	// Image is that of the BuildSpec.
+	Image  *imagefs.Root
+	Limits Limits
+	Log    LogSink // optional
 	// OnCreated, if set, is called before the instance uses any CPU. For a boot, that is long before Restore returns.
 	OnCreated func(CPUController)
 	// OnOverdueWork, if set, is called when Restore starts to wait for the work of overdue timers, which a second instance would repeat.

@@ -29,6 +29,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/sandbox/egress"
 	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/model/imagefs"
 	"cirrus.example/cirrus/internal/util/quota"
 )
 
@@ -60,8 +61,9 @@ type Config struct {
 	Descriptors, SocketMemory *quota.Pool
 	// ResolverPath names the DNS servers of instances. The default is /etc/resolv.conf.
 	ResolverPath string
-	// ArtifactReader is as in sandbox.Config.
+	// ArtifactReader and ImageReader are as in sandbox.Config.
 	ArtifactReader driver.ArtifactReader
+	ImageReader    imagefs.Reader
 	Logger         *slog.Logger
 }
 
