@@ -133,7 +133,7 @@ func (b *wakeBenchmark) measureApp(ctx context.Context, app wakeApp) error {
 }
 
 func (b *wakeBenchmark) deployApp(ctx context.Context, app wakeApp, idleTimeout time.Duration) error {
-	settings := &cirrusv1.Settings{IdleTimeout: durationpb.New(idleTimeout), MemoryBytes: new(int64(wakeMemoryBytes))}
+	settings := &cirrusv1.Settings{IdleTimeout: durationpb.New(idleTimeout), MemoryBytes: new(int64(wakeMemoryBytes)), StartMode: new("clone")}
 	if b.warmupCount != 0 {
 		settings.Warmup = &cirrusv1.Warmup{Requests: []*cirrusv1.WarmupRequest{{Path: "/", Count: b.warmupCount}}}
 	}

@@ -45,6 +45,18 @@ type Group struct {
 	Broker BrokerUse `json:"broker"`
 }
 
+// GetStartMode returns the start mode of the group's services. Unless Settings has one, the test app is cloned,
+// so that a few snapshots serve any number of services. A real app, or one that connects during its boot, gets the default.
+func (g *Group) GetStartMode() string {
+	if mode, exists := g.Settings["start-mode"]; exists {
+		return mode
+	}
+	if g.RunsRealApps() || g.Broker != "" && g.Broker != BrokerLazy {
+		return "auto"
+	}
+	return "clone"
+}
+
 // BrokerUse is what each instance does with its one outbound connection. The zero value means that it has none.
 type BrokerUse string
 

@@ -37,7 +37,7 @@ func fetchReport(t *testing.T, cluster *harness.Cluster) (result report) {
 }
 
 func deployLifecycleApp(t *testing.T, cluster *harness.Cluster) {
-	cluster.RunCommand(t, "deploy", service, "testdata/lifecycle", "--idle-timeout=10ms")
+	cluster.RunCommand(t, "deploy", service, "testdata/lifecycle", "--idle-timeout=10ms", harness.CloneFlag)
 }
 
 func TestReadinessWarmupHookAndGraceHappenInOrder(t *testing.T) {

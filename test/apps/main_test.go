@@ -54,7 +54,7 @@ func waitForLogEntries(t *testing.T, cluster *harness.Cluster, text string) (ent
 // hosts and has not booted again.
 func deployAndDrainBuilder(t *testing.T, arguments ...string) (cluster *harness.Cluster, verifyPlacement func()) {
 	cluster = harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 3})
-	cluster.RunCommand(t, append([]string{"deploy", service}, arguments...)...)
+	cluster.RunCommand(t, append([]string{"deploy", service, harness.CloneFlag}, arguments...)...)
 	bootEntries := waitForLogEntries(t, cluster, "booted")
 	builder := bootEntries[0].GetHost()
 	cluster.RunCommand(t, "node", "drain", builder)

@@ -57,7 +57,7 @@ func TestConsoleFollowsTheCluster(t *testing.T) {
 	require.NoError(t, err)
 	deployer := &load.Deployer{API: cluster.API, ArtifactDigest: digest}
 	require.NoError(t, deployer.DeployAll(t.Context(), []workload.Group{{Name: "site", Count: 59, Images: 1}}))
-	cluster.Deploy(t, "chat", harness.BuildTestApp(t), []string{"--idle-timeout", "10ms"}, []string{"./testapp", markup})
+	cluster.Deploy(t, "chat", harness.BuildTestApp(t), []string{"--idle-timeout", "10ms", harness.CloneFlag}, []string{"./testapp", markup})
 	for range 12 {
 		cluster.GetAppInfo(t, "chat")
 		cluster.WaitUntilAsleep(t, "chat")

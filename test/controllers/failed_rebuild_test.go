@@ -14,7 +14,7 @@ func TestRemovalIsRefusedAfterARestartOfTheFailingSuccessor(t *testing.T) {
 	t.Parallel()
 	site := installCluster(t, "1")
 	site.joinNode(pki.RoleHost, "source")
-	site.runCommand("deploy", "web", harness.BuildTestApp(t), "--", "/bin/sh", "-c", "case $(uname -r) in 2.6.*) sleep 4; exit 1;; esac; exec ./testapp")
+	site.runCommand("deploy", "web", harness.BuildTestApp(t), harness.CloneFlag, "--", "/bin/sh", "-c", "case $(uname -r) in 2.6.*) sleep 4; exit 1;; esac; exec ./testapp")
 	successor := site.createJoinedMachine(pki.RoleHost, "successor")
 	successor.commandPrefix = []string{"setarch", "--uname-2.6"} // The kernel release is part of the compatibility class.
 	for range 2 {

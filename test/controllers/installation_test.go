@@ -170,7 +170,7 @@ func (s *installation) joinNode(role pki.Role, name string) *machine {
 }
 
 func (s *installation) deployTestApp(service string, flags ...string) {
-	s.runCommand(append(append([]string{"deploy", service, harness.BuildTestApp(s.t)}, flags...), "--", "./testapp")...)
+	s.runCommand(append(append([]string{"deploy", service, harness.BuildTestApp(s.t), harness.CloneFlag}, flags...), "--", "./testapp")...)
 }
 
 // startLogged runs command until the test ends, and returns a function that waits for it.

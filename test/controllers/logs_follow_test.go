@@ -19,7 +19,7 @@ func TestFollowedLogsKeepTheTailAndNameAStoppedHost(t *testing.T) {
 	site := installCluster(t, "8")
 	host := site.joinNode(pki.RoleHost, "host-0")
 	deployWithOutput := func(script string) {
-		site.runCommand("deploy", "web", harness.BuildTestApp(t), "--", "/bin/sh", "-c", script+"; exec ./testapp")
+		site.runCommand("deploy", "web", harness.BuildTestApp(t), harness.CloneFlag, "--", "/bin/sh", "-c", script+"; exec ./testapp")
 	}
 	deployWithOutput("seq 5")
 	host.stopProcess(syscall.SIGINT)
@@ -56,7 +56,7 @@ func TestResumedLogsKeepATailThatNoHostAnswered(t *testing.T) {
 	site := installCluster(t, "8")
 	host, outputPath := site.joinNode(pki.RoleHost, "host-0"), filepath.Join(site.directory, "follower.log")
 	deployWithOutput := func(script string) {
-		site.runCommand("deploy", "web", harness.BuildTestApp(t), "--", "/bin/sh", "-c", script+"; exec ./testapp")
+		site.runCommand("deploy", "web", harness.BuildTestApp(t), harness.CloneFlag, "--", "/bin/sh", "-c", script+"; exec ./testapp")
 	}
 	waitForOutput := func(text string) {
 		harness.WaitUntil(t, "the follower prints "+text, func() bool { return strings.Contains(readFile(t, outputPath), text) })

@@ -48,7 +48,7 @@ func TestLogsIncludeHostsFromBeforeARestore(t *testing.T) {
 	t.Parallel()
 	site := installCluster(t, "8")
 	former := site.joinNode(pki.RoleHost, "former")
-	site.runCommand("deploy", "web", harness.BuildTestApp(t), "--", "sh", "-c", "echo first boot; exec ./testapp")
+	site.runCommand("deploy", "web", harness.BuildTestApp(t), harness.CloneFlag, "--", "sh", "-c", "echo first boot; exec ./testapp")
 	getLogs := func() *cirrusv1.GetLogsResponse {
 		response, _ := site.newClient().GetLogs(t.Context(), &cirrusv1.GetLogsRequest{Service: "web"})
 		return response

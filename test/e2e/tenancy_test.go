@@ -60,7 +60,7 @@ func TestRecreatedProjectInheritsNothing(t *testing.T) {
 	cluster, ctx := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1}), t.Context()
 	request := &cirrusv1.DeployRequest{
 		Project: "acme", Service: "web", Command: []string{"./testapp"}, Env: map[string]string{"LOG_REQUESTS": "1"}, IdempotencyKey: "release-1",
-		Settings: &cirrusv1.Settings{MaxConcurrency: new(int32(1)), ShareSnapshot: new(true)},
+		Settings: &cirrusv1.Settings{MaxConcurrency: new(int32(1)), ShareSnapshot: new(true), StartMode: new("clone")},
 	}
 	runInProject := func(arguments ...string) string {
 		return cluster.RunCommand(t, append(arguments, "--project", "acme")...)

@@ -27,7 +27,7 @@ func TestWakeRestoresBootStateWithoutBooting(t *testing.T) {
 		t.Run(service, func(t *testing.T) {
 			marker := cluster.GetMarker(service)
 			listProcesses := func() []int { return harness.FindProcesses(app.command[0] + "\x00" + app.command[1] + "\x00" + marker) }
-			revision := cluster.Deploy(t, service, app.directory, []string{"--idle-timeout", "2s", "--env", "HEAP_MB=8"}, append(app.command, marker))
+			revision := cluster.Deploy(t, service, app.directory, []string{"--idle-timeout", "2s", "--env", "HEAP_MB=8", harness.CloneFlag}, append(app.command, marker))
 			harness.WaitUntil(t, "the boot output is logged", func() bool { return len(cluster.ReadAppLog(t, service)) > 0 })
 
 			instances := map[string]bool{}

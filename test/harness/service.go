@@ -16,6 +16,9 @@ import (
 
 const maxLogEntries = 10000
 
+// CloneFlag is for tests that need a memory snapshot on each replica, or a wake without a boot on any host.
+const CloneFlag = "--start-mode=clone"
+
 // Deploy runs cirrus deploy and returns the acknowledged revision.
 func (c *Cluster) Deploy(t testing.TB, service, directory string, flags, command []string) string {
 	t.Helper()
@@ -27,10 +30,11 @@ func (c *Cluster) Deploy(t testing.TB, service, directory string, flags, command
 	return result.Revision
 }
 
-// DeployTestApp deploys bench/testapp with GetMarker(service) as its argument.
+// DeployTestApp deploys bench/testapp with GetMarker(service) as its argument. Unless flags
+// set --start-mode, each instance is a clone of one snapshot and stops at its idle timeout.
 func (c *Cluster) DeployTestApp(t testing.TB, service string, flags ...string) string {
 	t.Helper()
-	return c.Deploy(t, service, BuildTestApp(t), flags, []string{"./testapp", c.GetMarker(service)})
+	return c.Deploy(t, service, BuildTestApp(t), append([]string{CloneFlag}, flags...), []string{"./testapp", c.GetMarker(service)})
 }
 
 // GetMarker returns a command-line argument that identifies the processes of

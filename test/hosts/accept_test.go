@@ -53,7 +53,7 @@ func TestAppThatAcceptsLateKeepsItsState(t *testing.T) {
 			}))
 			defer store.Close()
 			flags := []string{"--suspend=" + test.suspendMode, "--idle-timeout=1s", "--env=STORE=" + strings.Replace(store.URL, "127.0.0.1", "host.cirrus.internal", 1)}
-			cluster.Deploy(t, service, t.TempDir(), flags, []string{"python3", "-c", delayedAcceptServer})
+			cluster.Deploy(t, service, t.TempDir(), append(flags, harness.CloneFlag), []string{"python3", "-c", delayedAcceptServer})
 			harness.WaitUntil(t, "the service sleeps", func() bool {
 				require.Equal(t, http.StatusOK, cluster.Get(t, service, "/").Status)
 				cluster.WaitUntilAsleep(t, service)

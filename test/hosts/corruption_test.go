@@ -31,7 +31,9 @@ func TestFlippedBitInExtractedFileIsRepaired(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "server.py"), []byte(fileServer), 0o644))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "page"), []byte("hello"), 0o644))
-	deployApp := func() { cluster.Deploy(t, "web", directory, nil, []string{"python3", "server.py"}) }
+	deployApp := func() {
+		cluster.Deploy(t, "web", directory, []string{harness.CloneFlag}, []string{"python3", "server.py"})
+	}
 	deployApp()
 	host := cluster.GetNode("host-0")
 	restartHost := func() {
@@ -79,7 +81,7 @@ func TestRunningInstanceNeverReadsACorruptFile(t *testing.T) {
 	for name := range corruptions {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte("price=100"), 0o644))
 	}
-	cluster.Deploy(t, "web", directory, nil, []string{"python3", "-m", "http.server", "8080"})
+	cluster.Deploy(t, "web", directory, []string{harness.CloneFlag}, []string{"python3", "-m", "http.server", "8080"})
 	require.Equal(t, http.StatusOK, cluster.Get(t, "web", "/").Status)
 	for name, corrupt := range corruptions {
 		require.NoError(t, corrupt(filepath.Join(listArtifacts(t, cluster.GetNode("host-0"))[0], name)))

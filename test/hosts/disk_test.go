@@ -112,7 +112,7 @@ func TestFullDiskFailsTheDeployAndKeepsThePreviousRevision(t *testing.T) {
 	t.Cleanup(func() { require.NoError(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
 	cluster.DeployTestApp(t, "web", "--env=VERSION=small")
 
-	_, err := cluster.TryCommand("deploy", "web", harness.BuildTestApp(t), "--env=VERSION=large", "--env=HEAP_MB=64", "--", "./testapp")
+	_, err := cluster.TryCommand("deploy", "web", harness.BuildTestApp(t), "--env=VERSION=large", "--env=HEAP_MB=64", harness.CloneFlag, "--", "./testapp")
 	require.ErrorContains(t, err, "the disk of host host-0 is full")
 	require.Equal(t, "small", cluster.GetAppInfo(t, "web").Version)
 	cluster.DeployTestApp(t, "web", "--env=VERSION=next")

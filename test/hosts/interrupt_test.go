@@ -46,7 +46,7 @@ func requireFlushAtSignal(t *testing.T, stopSignal syscall.Signal) {
 	cluster, directory := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1}), t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "server.js"), []byte(flushingServer), 0o644))
 	for service, idleTimeout := range map[string]string{"running": "10m", "suspended": "500ms"} {
-		flags := []string{"--suspend=always", "--idle-timeout=" + idleTimeout, "--env=STORE=" + strings.Replace(store.URL, "127.0.0.1", "host.cirrus.internal", 1)}
+		flags := []string{harness.CloneFlag, "--suspend=always", "--idle-timeout=" + idleTimeout, "--env=STORE=" + strings.Replace(store.URL, "127.0.0.1", "host.cirrus.internal", 1)}
 		cluster.Deploy(t, service, directory, flags, []string{"node", "server.js"})
 		require.Equal(t, http.StatusOK, cluster.Get(t, service, "/"+service).Status)
 	}
@@ -69,7 +69,7 @@ func TestStoppingTheLocalClusterContinuesPausedNodesBeforeTheHostsExit(t *testin
 	defer close(testEnded)
 	cluster, directory := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1}), t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "server.js"), []byte(flushingServer), 0o644))
-	flags := []string{"--idle-timeout=10m", "--shutdown-timeout=55s", "--env=STORE=" + strings.Replace(store.URL, "127.0.0.1", "host.cirrus.internal", 1)}
+	flags := []string{harness.CloneFlag, "--idle-timeout=10m", "--shutdown-timeout=55s", "--env=STORE=" + strings.Replace(store.URL, "127.0.0.1", "host.cirrus.internal", 1)}
 	cluster.Deploy(t, "web", directory, flags, []string{"node", "server.js"})
 	require.Equal(t, http.StatusOK, cluster.Get(t, "web", "/write").Status)
 	statusPath := fmt.Sprintf("/proc/%d/status", cluster.GetNode("router-0").PID)
@@ -121,7 +121,7 @@ func TestPauseOfTheHostDoesNotUseUpTheShutdownTimeout(t *testing.T) {
 	defer store.Close()
 	source := strings.Replace(flushingServer, "() => process.exit())", `() => process.exit(console.log("flushed")))`, 1)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "server.js"), []byte(source), 0o644))
-	flags := []string{"--suspend=never", "--idle-timeout=100ms", "--shutdown-timeout=5s", "--env=STORE=" + strings.Replace(store.URL, "127.0.0.1", "host.cirrus.internal", 1)}
+	flags := []string{harness.CloneFlag, "--suspend=never", "--idle-timeout=100ms", "--shutdown-timeout=5s", "--env=STORE=" + strings.Replace(store.URL, "127.0.0.1", "host.cirrus.internal", 1)}
 	cluster.Deploy(t, "web", directory, flags, []string{"node", "server.js"})
 	require.Equal(t, http.StatusOK, cluster.Get(t, "web", "/write").Status)
 	var log string

@@ -17,7 +17,7 @@ func TestDeletingAServiceDeletesOnlyItsLog(t *testing.T) {
 		return len(paths) > 0
 	}
 	for _, service := range []string{"kept", "deleted"} {
-		cluster.Deploy(t, service, harness.BuildTestApp(t), nil, []string{"sh", "-c", "echo started; exec ./testapp"})
+		cluster.Deploy(t, service, harness.BuildTestApp(t), []string{harness.CloneFlag}, []string{"sh", "-c", "echo started; exec ./testapp"})
 		harness.WaitUntil(t, "the log exists", func() bool { return hasLog(service) })
 	}
 	cluster.RunCommand(t, "delete", "deleted")

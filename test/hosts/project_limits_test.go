@@ -37,10 +37,10 @@ func requireDiskLimit(t *testing.T, script string) {
 	cluster.Start()
 
 	for index := 0; err == nil; index++ {
-		_, err = cluster.TryCommand("deploy", fmt.Sprint("large-", index), harness.BuildTestApp(t), fmt.Sprint("--env=VERSION=", index), "--", "sh", "-c", script)
+		_, err = cluster.TryCommand("deploy", fmt.Sprint("large-", index), harness.BuildTestApp(t), fmt.Sprint("--env=VERSION=", index), harness.CloneFlag, "--", "sh", "-c", script)
 	}
 	require.ErrorContains(t, err, `project "default" needs`)
 	cluster.RunCommand(t, "project", "create", "other")
-	cluster.RunCommand(t, "deploy", "web", harness.BuildTestApp(t), "--project=other", "--env=HEAP_MB=24", "--", "./testapp")
+	cluster.RunCommand(t, "deploy", "web", harness.BuildTestApp(t), "--project=other", "--env=HEAP_MB=24", harness.CloneFlag, "--", "./testapp")
 	require.Equal(t, "0", cluster.GetAppInfo(t, "large-0").Version)
 }

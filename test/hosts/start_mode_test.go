@@ -58,7 +58,7 @@ func TestCommandsNameTheStartModeAndRestart(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Controllers: 1})
 	deployApp := func(service string, flags ...string) (bootID string) {
-		cluster.Deploy(t, service, harness.BuildTestApp(t), flags, []string{"./testapp"})
+		cluster.Deploy(t, service, harness.BuildTestApp(t), append(flags, harness.CloneFlag), []string{"./testapp"})
 		return cluster.GetAppInfo(t, service).BootID
 	}
 	require.NotEqual(t, deployApp("a"), deployApp("b"))
@@ -68,7 +68,7 @@ func TestCommandsNameTheStartModeAndRestart(t *testing.T) {
 	require.Contains(t, cluster.RunCommand(t, "restart", "d"), "restarted d r2 at ")
 	require.NotEqual(t, sharedBootID, cluster.GetAppInfo(t, "d").BootID)
 
-	unsaveable := []string{"--secret=TOKEN=hunter2", "--", "sh", "-c", "mkfifo $TOKEN; exec ./testapp"}
+	unsaveable := []string{"--start-mode=auto", "--secret=TOKEN=hunter2", "--", "sh", "-c", "mkfifo $TOKEN; exec ./testapp"}
 	var result struct {
 		Mode   string `json:"start_mode"`
 		Reason string `json:"start_mode_reason"`

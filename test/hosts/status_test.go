@@ -16,7 +16,7 @@ import (
 func TestLogsIncludeFormerHostsAndNameThoseThatAreDown(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Hosts: 4, Arguments: []string{"--restart=false"}})
-	cluster.Deploy(t, "web", harness.BuildTestApp(t), nil, []string{"sh", "-c", "echo first boot; exec ./testapp"})
+	cluster.Deploy(t, "web", harness.BuildTestApp(t), []string{harness.CloneFlag}, []string{"sh", "-c", "echo first boot; exec ./testapp"})
 	getLogs := func() *cirrusv1.GetLogsResponse {
 		response, err := cluster.API.GetLogs(t.Context(), &cirrusv1.GetLogsRequest{Service: "web"})
 		require.NoError(t, err)

@@ -16,7 +16,7 @@ func TestDeployAndStatusReportWakeTimes(t *testing.T) {
 class Handler(http.server.SimpleHTTPRequestHandler):
     def do_GET(self): time.sleep(0.3); super().do_GET()
 http.server.HTTPServer(("", 8080), Handler).serve_forever()`
-	output := cluster.RunCommand(t, "deploy", "web", harness.BuildTestApp(t), "--json", "--", "python3", "-c", script)
+	output := cluster.RunCommand(t, "deploy", "web", harness.BuildTestApp(t), "--json", harness.CloneFlag, "--", "python3", "-c", script)
 	require.Regexp(t, `"wake_duration":\s*"[0-9.]+s"`, output)
 	require.Empty(t, cluster.GetStatus(t, "web").GetRecentWakes())
 

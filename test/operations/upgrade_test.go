@@ -58,7 +58,7 @@ func TestRollingRestartCutsNoStreamAndFailsNoRequest(t *testing.T) {
 func TestHostWithNewCompatibilityClassIsReadyOnlyWithSnapshots(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
-	cluster.Deploy(t, "web", harness.BuildTestApp(t), nil, []string{"sh", "-c", "sleep 1 && exec ./testapp"})
+	cluster.Deploy(t, "web", harness.BuildTestApp(t), []string{harness.CloneFlag}, []string{"sh", "-c", "sleep 1 && exec ./testapp"})
 	host := cluster.GetNode("host-0")
 	snapshotPaths, err := filepath.Glob(filepath.Join(host.DataDir, "snapshots", "v*", "*"))
 	require.NoError(t, err)

@@ -25,7 +25,7 @@ const wakeTimeout = 10 * time.Second
 func TestSlowStreamsOutlastIdleTimeoutsRolloutsAndGracefulShutdown(t *testing.T) {
 	const size, stepSize, idleTimeout = 64 << 20, 1000, 20 * time.Millisecond
 	cluster := startCluster(t)
-	cluster.Deploy(t, "web", harness.BuildTestApp(t), []string{"--idle-timeout", idleTimeout.String()}, []string{"./testapp", cluster.GetMarker("original")})
+	cluster.Deploy(t, "web", harness.BuildTestApp(t), []string{"--idle-timeout", idleTimeout.String(), harness.CloneFlag}, []string{"./testapp", cluster.GetMarker("original")})
 	router, client := cluster.GetNode("router-0"), cluster.NewHTTPClient("router-0")
 	socket, err := harness.OpenWebSocket(t.Context(), client, "web", "silent")
 	require.NoError(t, err)
