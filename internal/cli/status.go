@@ -86,11 +86,11 @@ func listSuspensionRows(suspension *cirrusv1.Suspension) []row {
 	if suspension == nil {
 		return nil
 	}
-	state := "no"
+	state := fmt.Sprintf("no (%s)", suspension.Reason)
 	if suspension.IsSuspended {
 		state = "yes, " + humanize.IBytes(uint64(suspension.ImageBytes))
 	}
-	rows := []row{{"Suspended", fmt.Sprintf("%s (%s)", state, suspension.Reason)}}
+	rows := []row{{"Suspended", state}}
 	for _, address := range suspension.Connections {
 		rows = append(rows, row{"Kept connection", address})
 	}

@@ -26,6 +26,7 @@ let count = 0;
 require("http").createServer((request, response) => {
   require("fs").writeSync(1, "received " + request.url + "\n");
   if (request.url.startsWith("/deadlock")) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0);
+  if (request.url.startsWith("/fail")) response.statusCode = 500;
   if (!request.url.startsWith("/poll")) response.end(String(request.url === "/count" ? ++count : count));
 }).listen(process.env.PORT);
 process.on("SIGTERM", () => {
@@ -96,6 +97,24 @@ func TestSuspensionAfterAnUnansweredRequest(t *testing.T) {
 	runScenario("deadline", "--deadline=5s", func(t *testing.T, service string) {
 		require.Equal(t, http.StatusGatewayTimeout, cluster.Get(t, service, "/poll").Status)
 	})
+}
+
+func TestLastResponseDecidesTheSuspension(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	deployLongPollServer(t, cluster, "web")
+	require.Equal(t, http.StatusInternalServerError, cluster.Get(t, "web", "/fail").Status)
+	harness.WaitUntil(t, "the app has handled SIGTERM", func() bool {
+		return strings.Contains(cluster.RunCommand(t, "logs", "web"), "SIGTERM at count 1")
+	})
+	require.Contains(t, cluster.GetStatus(t, "web").GetSuspension().GetReason(), "5xx")
+
+	cluster.RunCommand(t, "update", "web", "--idle-timeout=5s")
+	require.Equal(t, http.StatusInternalServerError, cluster.Get(t, "web", "/fail").Status)
+	require.Equal(t, "1", cluster.Get(t, "web", "/count").Body)
+	cluster.WaitUntilAsleep(t, "web")
+	waitForSuspendedStatus(t, cluster, "web")
+	require.Equal(t, "2", cluster.Get(t, "web", "/count").Body)
 }
 
 func TestResumedInstanceWithoutADeliveredRequestIsSuspended(t *testing.T) {

@@ -93,7 +93,6 @@ func (s *Shell) runInstance(ctx context.Context, i *instance) {
 	s.metrics.restoreDuration.Observe(restoreDuration.Seconds())
 	s.config.Usage.AddWake(i.serviceIdentity, restoreDuration)
 
-	go i.suspension.MeasureFirstRequest(i.endpoint)
 	s.monitorHealth(ctx, i)
 	hasExited := s.endProcess(i, i.shutdownTimeout)
 	if err := i.process.ExitError(); hasExited && err != nil {

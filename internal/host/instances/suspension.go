@@ -23,6 +23,9 @@ func (i *instance) markIfIdleLocked(stop gate.InstanceAction) {
 	case i.endpoint.HasAbandonedRequest():
 		// The handler may still be running, also if the app has closed the connection.
 		i.suspension.MarkUnhealthy("left its last request unanswered")
+	case i.endpoint.HasServerError():
+		// A suspension would preserve the state that causes the error, and a new instance may recover.
+		i.suspension.MarkUnhealthy("answered its last request with a 5xx status")
 	case i.endpoint.HasResponded(), i.isUnusedResume():
 		i.suspension.MarkIdle()
 	default:

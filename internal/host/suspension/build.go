@@ -32,7 +32,7 @@ func (m *Manager) NewBuildCallback(request *hostv1.BuildSnapshotRequest) func(dr
 	}
 	return func(process driver.Suspender, spec driver.RestoreSpec, redactor logs.Redactor, releaseFiles func()) {
 		e := m.newEntry(identity, spec)
-		e.benefit, e.redactor, e.releaseFiles = benefitOfBoot, redactor, releaseFiles
+		e.redactor, e.releaseFiles = redactor, releaseFiles
 		m.saveBuildEntry(e, process)
 	}
 }

@@ -3,7 +3,6 @@ package suspension
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
@@ -44,13 +43,11 @@ type Instance struct {
 	mayResume bool
 
 	// Set by Start.
-	spec         driver.RestoreSpec
-	process      driver.Suspender // nil if the driver cannot suspend
-	isResumed    bool
-	hasRunBefore bool
-
-	benefit        atomic.Pointer[string] // see findBenefit
-	hadSlowRequest atomic.Bool
+	spec          driver.RestoreSpec
+	process       driver.Suspender // nil if the driver cannot suspend
+	isResumed     bool
+	hasRunBefore  bool
+	isSuspendable bool // neither the settings nor the app's start decision prevent a suspension
 
 	// Guarded by Manager.mutex.
 	isRunning     bool   // counted in service.runningCount
@@ -70,9 +67,6 @@ func (m *Manager) Track(identity Identity, mode clusterv1.SuspendMode) *Instance
 		row.hasRunDuringBoot = true
 		instance.initialRemoteStartCount = row.remoteStartCount
 		instance.mayResume = row.entry != nil && row.entry.hasSameRevision(identity)
-		if row.costlyExitRevision == identity.Revision {
-			instance.benefit.Store(new("the exit of a clone takes more CPU time than a checkpoint"))
-		}
 	})
 	return instance
 }
@@ -91,24 +85,16 @@ func (i *Instance) Start(ctx context.Context, spec driver.RestoreSpec) (driver.I
 	if found := m.takeEntry(i.identity); found != nil {
 		i.process = m.resumeEntry(found, spec)
 		if i.process != nil {
-			i.isResumed, i.hasRunBefore = found.suspended != nil, true
-			i.benefit.Store(new(found.benefit))
+			i.isResumed, i.hasRunBefore, i.isSuspendable = found.suspended != nil, true, true
 			m.startNotices(i.identity.ServiceKey)
 			return i.process, nil
 		}
 	}
-	start := spec.Snapshot.GetStartDecision()
-	switch {
-	case i.mode == clusterv1.SuspendMode_SUSPEND_MODE_ALWAYS:
-		i.benefit.Store(new("suspend is always"))
-	case start.FailsAfterSleep, start.NeedsHookAtEachWake:
-		i.mode = clusterv1.SuspendMode_SUSPEND_MODE_NEVER
-	case i.mode == clusterv1.SuspendMode_SUSPEND_MODE_AUTO && start.Mode == driver.StartBoot:
-		i.benefit.Store(new(benefitOfBoot))
-	}
+	i.isSuspendable = i.mode != clusterv1.SuspendMode_SUSPEND_MODE_NEVER &&
+		checkStartDecision(i.mode, spec.Snapshot.GetStartDecision()) == nil
 	m.startNotices(i.identity.ServiceKey)
 	m.waitForDelayedStops(ctx, i.identity.ServiceKey, i.OnStartDelay)
-	m.waitForPredecessors(ctx, i.identity.ServiceKey, i.benefit.Load() != nil, i.OnStartDelay)
+	m.waitForPredecessors(ctx, i.identity.ServiceKey, i.isSuspendable, i.OnStartDelay)
 	if i.BeforeRestore != nil {
 		i.BeforeRestore()
 	}
@@ -210,8 +196,7 @@ func (i *Instance) MarkIdle() {
 			i.refusalReason = "ran beside one on another host" // which may have changed the data that this one has loaded
 			return
 		}
-		mayBenefit := i.process != nil && (i.benefit.Load() != nil || i.hadSlowRequest.Load())
-		if mayBenefit && row.bootCount == 0 && m.canAddEntryLocked(row, i.identity.Revision) {
+		if i.process != nil && i.isSuspendable && row.bootCount == 0 && m.canAddEntryLocked(row, i.identity.Revision) {
 			row.entry = m.newEntry(i.identity, i.spec)
 			i.entry = row.entry
 		}
@@ -261,17 +246,14 @@ func (i *Instance) End(releaseFiles func()) (isTakenOver bool) {
 		if i.isRunning {
 			i.endRunningLocked(row)
 		}
-		if i.benefit.Load() != nil && m.canAddEntryLocked(row, i.identity.Revision) {
+		if i.isSuspendable && m.canAddEntryLocked(row, i.identity.Revision) {
 			refusalReason = i.refusalReason
 		}
 	})
 	if refusalReason != "" {
 		m.recordRefusal(i.identity, refusalReason, 0)
 	}
-	isTakenOver = i.entry != nil && i.saveIfBeneficial(releaseFiles)
-	if !isTakenOver && i.process != nil && i.mode == clusterv1.SuspendMode_SUSPEND_MODE_AUTO && i.benefit.Load() == nil {
-		i.measureExit()
-	}
+	isTakenOver = i.entry != nil && i.saveProcess(releaseFiles)
 	if i.process != nil {
 		go i.forgetIdleProcess(isTakenOver)
 	}
@@ -291,15 +273,11 @@ func (i *Instance) forgetIdleProcess(isTakenOver bool) {
 	})
 }
 
-func (i *Instance) saveIfBeneficial(releaseFiles func()) (isTakenOver bool) {
+func (i *Instance) saveProcess(releaseFiles func()) (isTakenOver bool) {
 	m := i.manager
-	i.entry.benefit, i.entry.releaseFiles = i.findBenefit(), releaseFiles
+	i.entry.releaseFiles = releaseFiles
 	i.entry.redactor = logs.NewRedactor(i.spec.Snapshot.ListSecrets())
-	err := m.checkRevision(i.identity.ServiceKey, i.identity.Revision)
-	if err == nil && i.entry.benefit == "" {
-		err = errNoBenefit
-	}
-	if err != nil {
+	if m.checkRevision(i.identity.ServiceKey, i.identity.Revision) != nil {
 		m.abandonEntry(i.entry)
 		return false
 	}

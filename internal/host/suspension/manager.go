@@ -96,18 +96,17 @@ type service struct {
 	// idleProcess is the service's last instance from MarkIdle or MarkUnhealthy until it has exited or is taken over.
 	idleProcess driver.Suspender
 	// stopping has the entries whose processes or connections have not ended yet.
-	stopping           []*entry
-	runningCount       int             // calls of Track without their Instance.End
-	exitingCount       int             // processes that have left runningCount, and have neither exited nor been taken over
-	slowExitCount      int             // calls of notifyUntilExit that send notices
-	bootCount          int             // calls of BeginBoot without their end
-	notices            *noticeState    // set while repeatNotices runs
-	lastNoticeTime     time.Time       // that of the latest notice to the home
-	notifiedHomeName   string          // the receiver of that notice
-	remoteStops        remoteStopTable // see RecordRemoteStop
-	remoteShutdowns    remoteStopTable // see RecordRemoteShutdown
-	refusal            refusal
-	costlyExitRevision naming.Revision // set by measureExit; otherwise zero
+	stopping         []*entry
+	runningCount     int             // calls of Track without their Instance.End
+	exitingCount     int             // processes that have left runningCount, and have neither exited nor been taken over
+	slowExitCount    int             // calls of notifyUntilExit that send notices
+	bootCount        int             // calls of BeginBoot without their end
+	notices          *noticeState    // set while repeatNotices runs
+	lastNoticeTime   time.Time       // that of the latest notice to the home
+	notifiedHomeName string          // the receiver of that notice
+	remoteStops      remoteStopTable // see RecordRemoteStop
+	remoteShutdowns  remoteStopTable // see RecordRemoteShutdown
+	refusal          refusal
 }
 
 // refusal is why the last instance of a revision was not resumed.
@@ -119,7 +118,7 @@ type refusal struct {
 }
 
 func (s *service) isEmpty() bool {
-	return s.entry == nil && s.idleProcess == nil && s.notices == nil && len(s.stopping)+len(s.remoteStops)+len(s.remoteShutdowns)+len(s.connectedBuilds)+s.runningCount+s.exitingCount+s.slowExitCount+s.bootCount == 0 && s.refusal.reason == "" && s.costlyExitRevision == 0
+	return s.entry == nil && s.idleProcess == nil && s.notices == nil && len(s.stopping)+len(s.remoteStops)+len(s.remoteShutdowns)+len(s.connectedBuilds)+s.runningCount+s.exitingCount+s.slowExitCount+s.bootCount == 0 && s.refusal.reason == ""
 }
 
 func (s *service) isRunning() bool { return s.runningCount+s.bootCount > 0 }
@@ -179,14 +178,9 @@ func (m *Manager) updateService(key string, update func(*service)) {
 // DescribeService returns the status of a revision whose snapshot has the decision start.
 func (m *Manager) DescribeService(key string, revision naming.Revision, start driver.StartDecision) *hostv1.Suspension {
 	status := &hostv1.Suspension{Reason: "no instance has become idle on the service's home"}
-	switch {
-	case m.isSuspensionForced(key, revision):
-	case start.FailsAfterSleep:
-		status.Reason = "the app misbehaves after a long sleep"
-	case start.NeedsHookAtEachWake:
-		status.Reason = "the app has an after-restore path, which a resumed instance would not get"
-	case start.Mode == driver.StartClone:
-		status.Reason = "no clone has become idle after a slow first request or a costly exit"
+	settings, _ := m.config.Catalog.FindRevision(key, revision)
+	if err := checkStartDecision(settings.SuspendMode, start); err != nil {
+		status.Reason = err.Error()
 	}
 	if err := m.checkRevision(key, revision); err != nil {
 		return &hostv1.Suspension{Reason: err.Error()}
@@ -194,7 +188,7 @@ func (m *Manager) DescribeService(key string, revision naming.Revision, start dr
 	m.updateService(key, func(row *service) {
 		switch found := row.entry; {
 		case found != nil && found.suspended != nil:
-			status = &hostv1.Suspension{IsSuspended: true, Reason: found.benefit, Connections: found.suspended.ListConnections(), ImageBytes: found.cost.DiskBytes}
+			status = &hostv1.Suspension{IsSuspended: true, Connections: found.suspended.ListConnections(), ImageBytes: found.cost.DiskBytes}
 		case found != nil:
 			status.Reason = "the instance is being saved"
 		case row.refusal.revision == revision:

@@ -54,9 +54,8 @@ func (fakeSnapshot) ListSecrets() []string                    { return []string{
 
 type fakeProcess struct {
 	driver.Suspender
-	app       *fakeApp
-	exited    chan struct{}
-	startTime time.Time
+	app    *fakeApp
+	exited chan struct{}
 }
 
 func (a *fakeApp) recordCall(name string) {
@@ -73,7 +72,7 @@ func (a *fakeApp) recordNotice(homeName string) {
 
 func (a *fakeApp) startProcess(call string) *fakeProcess {
 	a.recordCall(call)
-	return &fakeProcess{app: a, exited: make(chan struct{}), startTime: time.Now()}
+	return &fakeProcess{app: a, exited: make(chan struct{})}
 }
 
 func (a *fakeApp) Restore(context.Context, driver.RestoreSpec) (driver.Instance, error) {
@@ -136,19 +135,6 @@ func (p *fakeProcess) WaitUntilIdle(ctx context.Context) {
 func (p *fakeProcess) Reassign(driver.RestoreSpec) { p.app.recordCall("reassign") }
 func (p *fakeProcess) HasOutboundConnection() bool { return p.app.cost.ConnectionCount > 0 }
 func (p *fakeProcess) Exited() <-chan struct{}     { return p.exited }
-func (p *fakeProcess) ReadCPUTime() time.Duration  { return time.Since(p.startTime) }
-
-// fakeRequests is one request whose response arrives at responseTime, followed at once by three more.
-type fakeRequests struct{ responseTime time.Time }
-
-func (r fakeRequests) HasResponded() bool { return !time.Now().Before(r.responseTime) }
-
-func (r fakeRequests) CountRequests() int64 {
-	if r.HasResponded() {
-		return 4
-	}
-	return 1
-}
 
 type fixture struct {
 	*testing.T
@@ -271,15 +257,14 @@ func TestDrainedHomeKeepsNoSuspendedInstance(t *testing.T) {
 
 func TestRefusedInstanceIsLeftToItsOwner(t *testing.T) {
 	for expectedReason, prepare := range map[string]func(*fixture){
-		"share of the host's disk":   func(f *fixture) { f.app.cost.DiskBytes = 90 },
-		"host's kept connections":    func(f *fixture) { f.app.cost.ConnectionCount = 9 },
-		"file [redacted]":            func(f *fixture) { f.app.suspendError = errors.New("file hunter2") },
-		"the service is awake":       func(f *fixture) { f.startInstance() },
-		"after a slow first request": func(f *fixture) { f.app.start.Mode = driver.StartClone },
-		"after a long sleep":         func(f *fixture) { f.app.start.FailsAfterSleep = true },
-		"after-restore path":         func(f *fixture) { f.app.start.NeedsHookAtEachWake = true },
-		"not the service's home":     func(f *fixture) { f.applyRecords("other", 1) },
-		"no instance has":            func(f *fixture) { f.BeginBoot(serviceKey) },
+		"share of the host's disk": func(f *fixture) { f.app.cost.DiskBytes = 90 },
+		"host's kept connections":  func(f *fixture) { f.app.cost.ConnectionCount = 9 },
+		"file [redacted]":          func(f *fixture) { f.app.suspendError = errors.New("file hunter2") },
+		"the service is awake":     func(f *fixture) { f.startInstance() },
+		"starts a clone":           func(f *fixture) { f.app.start.Mode = driver.StartClone },
+		"after a long sleep":       func(f *fixture) { f.app.start.FailsAfterSleep = true },
+		"not the service's home":   func(f *fixture) { f.applyRecords("other", 1) },
+		"no instance has":          func(f *fixture) { f.BeginBoot(serviceKey) },
 	} {
 		runTest(t, expectedReason, func(f *fixture) {
 			prepare(f)
@@ -314,26 +299,5 @@ func TestWake(t *testing.T) {
 		require.False(f, endIdleInstance(f.startInstance()))
 		time.Sleep(resumeFailureBackoff)
 		require.True(f, endIdleInstance(f.startInstance()))
-	})
-	runTest(t, "resumes a clone after an earlier one's costly exit", func(f *fixture) {
-		f.app.start.Mode = driver.StartClone
-		for _, cost := range []time.Duration{costlyExitTime / 2, 2 * costlyExitTime} {
-			clone := f.startInstance()
-			require.False(f, endIdleInstance(clone))
-			time.Sleep(cost)
-			clone.process.Stop(0)
-		}
-		require.True(f, endIdleInstance(f.startInstance()))
-		require.Contains(f, f.getReason(), "the exit of a clone")
-	})
-	runTest(t, "resumes a clone after a costly first request", func(f *fixture) {
-		f.app.start.Mode = driver.StartClone
-		for _, cost := range []time.Duration{slowRequestTime / 2, slowRequestTime + costSampleInterval/2} {
-			clone := f.startInstance()
-			clone.MeasureFirstRequest(fakeRequests{time.Now().Add(cost)})
-			require.Equal(f, cost > slowRequestTime, endIdleInstance(clone))
-		}
-		require.True(f, endIdleInstance(f.startInstance()))
-		f.requireCalls("start", "start", "suspend", "resume", "suspend")
 	})
 }

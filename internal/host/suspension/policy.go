@@ -13,13 +13,6 @@ import (
 )
 
 const (
-	// A clone is suspended if its first request took slowRequestTime of CPU time, or of elapsed time and opened a connection.
-	slowRequestTime    = 30 * time.Millisecond
-	costSampleInterval = 10 * time.Millisecond
-	costSampleTimeout  = time.Second
-	// It is also suspended if an earlier clone's exit took costlyExitTime of CPU time, which is that of a typical checkpoint.
-	costlyExitTime = 100 * time.Millisecond
-
 	// maxConnectedSleep is below MySQL's default wait_timeout of 8 hours.
 	maxConnectedSleep = 6 * time.Hour
 	// maxSleep bounds the delay of an app's own timers, such as a periodic flush.
@@ -59,6 +52,18 @@ func (m *Manager) checkRevision(key string, number naming.Revision) error {
 	return nil
 }
 
+// checkStartDecision returns why the instances that start as start says are not suspended, or nil.
+func checkStartDecision(mode clusterv1.SuspendMode, start driver.StartDecision) error {
+	switch {
+	case mode == clusterv1.SuspendMode_SUSPEND_MODE_ALWAYS:
+	case start.FailsAfterSleep:
+		return errors.New("the app misbehaves after a long sleep")
+	case start.Mode == driver.StartClone:
+		return errors.New("each wake starts a clone")
+	}
+	return nil
+}
+
 func (m *Manager) isFencedLocked() bool { return m.config.ReadClock() >= m.admissionDeadline }
 
 func (m *Manager) checkFreeSpace() error {
@@ -83,75 +88,4 @@ func (m *Manager) acquireBudget(project string, cost driver.SuspensionCost) erro
 func (m *Manager) releaseBudget(project string, cost driver.SuspensionCost) {
 	m.config.DiskBytes.Release(project, cost.DiskBytes)
 	m.config.Connections.Release(project, int64(cost.ConnectionCount))
-}
-
-// Requests is the part of forwarder.Endpoint that MeasureFirstRequest uses.
-type Requests interface {
-	HasResponded() bool
-	CountRequests() int64
-}
-
-// MeasureFirstRequest follows the restore, and returns by the first response. It reads
-// nothing from the kernel if that response arrives within costSampleInterval.
-func (i *Instance) MeasureFirstRequest(requests Requests) {
-	if i.process == nil || i.benefit.Load() != nil || i.mode == clusterv1.SuspendMode_SUSPEND_MODE_NEVER {
-		return
-	}
-	startTime := time.Now()
-	time.Sleep(costSampleInterval)
-	// Only requests that precede the first response share the CPU time. A client may send more right after it.
-	requestCount := requests.CountRequests()
-	if requests.HasResponded() || requestCount == 0 {
-		return
-	}
-	initialCPUTime := i.process.ReadCPUTime()
-	for hasResponded := false; !hasResponded && time.Since(startTime) < costSampleTimeout; {
-		time.Sleep(max(costSampleInterval, time.Since(startTime)/4))
-		currentCount := requests.CountRequests()
-		if hasResponded = requests.HasResponded(); !hasResponded {
-			requestCount = currentCount
-		}
-		if !hasResponded && time.Since(startTime) >= slowRequestTime {
-			i.hadSlowRequest.Store(true)
-		}
-		if i.process.ReadCPUTime()-initialCPUTime >= slowRequestTime*time.Duration(requestCount) {
-			i.benefit.Store(new("the first request of a clone takes much CPU time"))
-			return
-		}
-	}
-}
-
-// measureExit precedes the stop of a clone. It samples, because the CPU time of a process ends with it.
-func (i *Instance) measureExit() {
-	initialCPUTime := i.process.ReadCPUTime()
-	go func() {
-		for delay, elapsed := costlyExitTime, time.Duration(0); elapsed < costSampleTimeout; delay, elapsed = costlyExitTime/4, elapsed+delay {
-			select {
-			case <-i.process.Exited():
-				return
-			case <-i.manager.ctx.Done():
-				return
-			case <-time.After(delay):
-			}
-			if i.process.ReadCPUTime()-initialCPUTime >= costlyExitTime {
-				i.manager.updateService(i.identity.ServiceKey, func(row *service) {
-					if i.manager.checkRevision(i.identity.ServiceKey, i.identity.Revision) == nil {
-						row.costlyExitRevision = i.identity.Revision
-					}
-				})
-				return
-			}
-		}
-	}()
-}
-
-// findBenefit returns why a resume would be faster than a new instance, or "".
-func (i *Instance) findBenefit() string {
-	if benefit := i.benefit.Load(); benefit != nil {
-		return *benefit
-	}
-	if i.hadSlowRequest.Load() && i.process.HasOutboundConnection() {
-		return "the first request of a clone waits for a new connection"
-	}
-	return ""
 }

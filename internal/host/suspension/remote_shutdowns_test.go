@@ -52,9 +52,7 @@ func TestNoticesCoverAShortShutdownOnAnotherHost(t *testing.T) {
 		p.beginShutdownOnOtherHost()
 		clone := p.startInstance()
 		require.Zero(p, p.app.reportedStartDelay)
-		clone.MeasureFirstRequest(fakeRequests{time.Now().Add(2 * slowRequestTime)})
 		require.False(p, endIdleInstance(clone))
-		require.Contains(p, p.getReason(), "another host")
 	})
 	runPairTest(t, "so a deploy's boot is not suspended", func(p *hostPair) {
 		p.beginShutdownOnOtherHost()

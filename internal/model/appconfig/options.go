@@ -73,7 +73,7 @@ var Options = []Option{
 		set: func(r *request, text string) error { r.Settings.Protocol = new(strings.ToLower(text)); return nil }},
 	{Flag: "start-mode", Usage: "`mode` in which instances start: clone a snapshot, boot the command, or auto to clone only where that is safe (default auto)",
 		set: func(r *request, text string) error { r.Settings.StartMode = new(strings.ToLower(text)); return nil }},
-	{Flag: "suspend", Usage: "`mode` for saving an idle instance with its connections: always, never, or auto where that shortens wakes (default auto)",
+	{Flag: "suspend", Usage: "`mode` for saving an idle instance with its connections: always, never, or auto unless start-mode is set or the app misbehaves after a sleep (default auto)",
 		set: func(r *request, text string) error { r.Settings.Suspend = new(strings.ToLower(text)); return nil }},
 	{Flag: "share-snapshot", Usage: "`boolean`: share one snapshot, and the values generated during its boot, with equal services of the project", ImplicitValue: "true",
 		set: func(r *request, text string) error { return parseBoolean(text, &r.Settings.ShareSnapshot) }},

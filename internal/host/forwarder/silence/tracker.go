@@ -28,12 +28,13 @@ type Period struct {
 	IgnoresClose bool
 }
 
-// Tracker is safe for concurrent use. A response writes to it only to end a silence.
+// Tracker is safe for concurrent use. A response writes to it only to end a silence, or to change HasServerError.
 type Tracker struct {
 	hasResponded, wasInitiallyUnavailable, hasAbandonedRequest atomic.Bool
 
-	timeoutCount atomic.Int32
-	number       atomic.Int64
+	hasServerError atomic.Bool
+	timeoutCount   atomic.Int32
+	number         atomic.Int64
 	// ignoredNumber is the number of the latest silence whose abandonedConn is open.
 	ignoredNumber atomic.Int64
 	started       chan struct{}
@@ -69,8 +70,14 @@ func (s *Tracker) RecordStatus(status int) {
 	if status == http.StatusServiceUnavailable && !s.hasResponded.Load() {
 		s.wasInitiallyUnavailable.Store(true)
 	}
+	if isServerError := status >= http.StatusInternalServerError; s.hasServerError.Load() != isServerError {
+		s.hasServerError.Store(isServerError)
+	}
 	s.recordResponse()
 }
+
+// HasServerError reports whether the latest call of RecordStatus had a 5xx status.
+func (s *Tracker) HasServerError() bool { return s.hasServerError.Load() }
 
 func (s *Tracker) recordResponse() {
 	if !s.hasResponded.Load() || s.timeoutCount.Load() != 0 || s.hasAbandonedRequest.Load() {
