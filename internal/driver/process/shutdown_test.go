@@ -3,22 +3,23 @@
 package process
 
 import (
-	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
-// slowShutdownServer dies of a second SIGTERM, and needs its child to survive the first.
+// slowShutdownServer needs its child to survive the first SIGTERM. It dies of a second unless its argument is "tolerant".
 const slowShutdownServer = `
 const child = require("child_process").spawn("sleep", ["600"]);
 require("http").createServer((request, response) => response.end("served")).listen(process.env.PORT);
 process.once("SIGTERM", () => setTimeout(() => { console.log("flushed", child.signalCode); process.exit(); }, 300));
+if (process.argv[2] === "tolerant") process.on("SIGTERM", () => {});
 `
 
 // groupInit forwards every signal to its child's process group, and sends SIGTERM to it when the
@@ -38,7 +39,7 @@ with contextlib.suppress(ProcessLookupError):
 
 // forwardingWrapper runs the server, and forwards SIGTERM after 100 ms of work.
 const forwardingWrapper = `
-const child = require("child_process").spawn("node", ["server.js"], {stdio: "inherit"});
+const child = require("child_process").spawn("node", ["server.js", ...process.argv.slice(2)], {stdio: "inherit"});
 process.on("SIGTERM", () => { for (const end = Date.now() + 100; Date.now() < end;); child.kill(); });
 `
 
@@ -60,26 +61,74 @@ process.once("SIGTERM", () => {
 });
 `
 
-// slowWorker outlasts the shutdown of slowShutdownServer, and dies of a second SIGTERM unless its argument is "on".
+// slowWorker outlasts the shutdown of slowShutdownServer, and dies of a second SIGTERM unless its first argument is "on".
+// Its second argument replaces the 2,000 ms that its shutdown takes.
 const slowWorker = `
 let signalCount = 0;
-process[process.argv[2]]("SIGTERM", () => signalCount++ || setTimeout(() => { console.log("worker", signalCount); process.exit(); }, 2000));
+process[process.argv[2]]("SIGTERM", () => signalCount++ || setTimeout(() => { console.log("worker", signalCount); process.exit(); }, process.argv[3] ?? 2000));
 require("fs").writeFileSync("started", "");
 setInterval(() => {}, 1e6);
 `
 
-func TestServerGetsOneSIGTERMUnderAnyWrapper(t *testing.T) {
+// workerLauncher runs slowWorker, and evaluates its first argument at SIGTERM.
+const workerLauncher = `
+const child = require("child_process").spawn("node", ["worker.js", "on", ...process.argv.slice(3)], {stdio: "inherit"});
+process.on("SIGTERM", () => setTimeout(() => eval(process.argv[2]), 50));
+`
+
+const (
+	flushed       = "flushed null\n"
+	waitForWorker = "until [ -e started ]; do sleep 0.01; done; "
+	cat           = `(trap "" TERM; exec cat)` // It gets SIGTERM at the server's exit, and may not have copied the last line.
+)
+
+type shutdownCase struct{ script, expectedOutput string }
+
+// checkShutdowns runs each script once for each of stopFunctions, and compares the end of its output.
+func checkShutdowns(t *testing.T, cases map[string]shutdownCase, stopFunctions ...func(driver.Instance)) {
+	t.Parallel()
 	d := startDriver(t, Config{})
-	const flushed, waitForWorker = "flushed null\n", "until [ -e started ]; do sleep 0.01; done; "
-	const cat = `(trap "" TERM; exec cat)` // It gets SIGTERM at the server's exit, and may not have copied the last line.
+	for name, test := range cases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			directory := writeArtifact(t, "npm", map[string]string{
+				"start.sh": test.script, "package.json": `{"scripts": {"start": "node server.js"}}`,
+				"server.js": slowShutdownServer, "messages.js": messageServer, "once.js": oneShotServer,
+				"init.py": groupInit, "wrapper.js": forwardingWrapper, "worker.js": slowWorker, "launcher.js": workerLauncher,
+				"counting.js": oneShotServer + `let signalCount = 0; process.on("SIGTERM", () => signalCount++ && process.exit(1));`,
+			})
+			spec := buildSnapshot(t, d, driver.BuildSpec{
+				ArtifactDirectory: directory, Command: []string{"sh", "start.sh"}, ReadinessPath: "/",
+				StartMode: driver.StartBoot, ShutdownTimeout: time.Millisecond,
+			})
+			for index, stop := range stopFunctions {
+				var output outputTail
+				spec.Log = output.writeChunk
+				restored := restoreSnapshot(t, d, spec)
+				require.Equal(t, "served", callApp(t, restored, "/", ""))
+				stop(restored)
+				_ = waitForExit(t, restored) // Its status is that of a wrapper.
+				appOutput := noticePattern.ReplaceAllString(output.String(), "")
+				require.True(t, strings.HasSuffix(appOutput, test.expectedOutput), "stop function %d: output = %q", index, output.String())
+			}
+		})
+	}
+}
+
+var noticePattern = regexp.MustCompile(`\[cirrus: .*\n`)
+
+// stopLikeAContainer is the reference, "docker run --init": init forwards SIGTERM
+// to the main process and exits with it, which kills all others.
+func stopLikeAContainer(app driver.Instance) { app.(*instance).sandbox.SendSignal(unix.SIGTERM) }
+
+// stopWithoutTimeout makes waitForExit fail if the host waits for half of the timeout.
+func stopWithoutTimeout(app driver.Instance) { app.Stop(4 * testTimeout) }
+
+func TestShutdownThatCompletesInAContainerCompletes(t *testing.T) {
 	const repeatedWait = `trap "kill \$worker" TERM; node worker.js on & worker=$!; ` + waitForWorker +
 		`node server.js & while kill -0 $worker 2> /dev/null; do wait $worker; done; kill $!; wait`
-	for name, test := range map[string]struct{ script, expectedOutput string }{
+	checkShutdowns(t, map[string]shutdownCase{
 		"none":                             {"exec node server.js", flushed},
-		"npm":                              {"exec npm start --no-update-notifier", flushed},
-		"shell":                            {"node server.js; true", flushed},
-		"shell that forwards":              {"trap 'kill $!' TERM; node server.js & wait", flushed},
-		"shell with a trap":                {"trap 'echo cleaned' TERM; node server.js; true", flushed + "cleaned\n"},
 		"shell that forwards late":         {"trap 'sleep 0.1; kill $!; wait' TERM; node server.js & wait", flushed},
 		"shell that polls":                 {"trap 'kill $!; wait; exit' TERM; node server.js & while true; do sleep 0.25; done", flushed},
 		"shell that calls the server":      {`trap 'curl -s 127.0.0.1:$PORT; sleep 0.1; kill $!; wait' TERM; node server.js & wait`, "served" + flushed},
@@ -87,60 +136,83 @@ func TestServerGetsOneSIGTERMUnderAnyWrapper(t *testing.T) {
 		"program that forwards late":       {`exec node -e 'const child = require("child_process").spawn("node", ["server.js"], {stdio: "inherit"}); process.on("SIGTERM", () => setTimeout(() => child.kill(), 150))'`, flushed},
 		"busy shell that expects an exit":  {`trap 'kill $!; end=$(($(date +%s) + 30)); while grep -qs "State:.[^Z]" /proc/$!/status; do [ $(date +%s) -lt $end ] || kill -9 $!; i=0; while [ $i -lt 100000 ]; do i=$((i + 1)); done; done' TERM; node server.js & wait`, flushed},
 		"GNU timeout":                      {"exec timeout 1d node server.js", "flushed SIGTERM\n"}, // it signals its whole group
-		"shell that signals its group":     {"trap 'trap \"\" TERM; kill 0; wait' TERM; node wrapper.js & wait", "flushed SIGTERM\n"},
-		"init that signals a group":        {"exec python3 init.py node wrapper.js", "flushed SIGTERM\n"},
-		"init below a shell":               {"trap : TERM; python3 init.py node wrapper.js; true", "flushed SIGTERM\n"},
-		"init that reads a signalfd":       {"USE_SIGNALFD=1 exec python3 init.py node wrapper.js", "flushed SIGTERM\n"},
-		"init whose child exits first":     {`exec python3 init.py sh -c 'trap : TERM; sh -c "node server.js; true"; i=0; while [ $i -lt 50000 ]; do i=$((i + 1)); done'`, "flushed SIGTERM\n"},
+		"shell that signals its group":     {"trap 'trap \"\" TERM; kill 0; wait' TERM; node wrapper.js tolerant & wait", "flushed SIGTERM\n"},
+		"init that signals a group":        {"exec python3 init.py node wrapper.js tolerant", "flushed SIGTERM\n"},
+		"init that reads a signalfd":       {"USE_SIGNALFD=1 exec python3 init.py node wrapper.js tolerant", "flushed SIGTERM\n"},
 		"program that sends a message":     {`exec node -e 'const child = require("child_process").fork("messages.js", {execArgv: []}); process.on("SIGTERM", () => child.send("stop"))'`, flushed},
 		"program that writes to a pipe":    {`exec python3 -c 'import os, signal, subprocess as s; p = s.Popen(["node", "messages.js"], stdin=-1); os.set_blocking(p.stdin.fileno(), False); signal.set_wakeup_fd(p.stdin.fileno()); signal.signal(15, lambda *_: None); p.wait()'`, flushed},
 		"shell that calls another port":    {`trap 'curl -s 127.0.0.1:9000; wait' TERM; node messages.js & wait`, flushed},
 		"shell that signals a worker":      {`trap 'kill $worker $!; wait' TERM; node worker.js on & worker=$!; ` + waitForWorker + `node server.js & wait`, "worker 1\n"},
-		"shell that exits before a worker": {`trap 'kill $worker $!' TERM; node worker.js once & worker=$!; ` + waitForWorker + `node server.js & wait`, "worker 1\n"},
-		"trap above a pipeline":            {"trap 'echo cleaned' TERM; node server.js | cat; true", flushed + "cleaned\n"},
-		"pipeline of standard error":       {"trap 'echo cleaned' TERM; node server.js 2>&1 > access.log | " + cat + "; cat access.log; rm access.log", "cleaned\n" + flushed},
-		"pipeline of another descriptor":   {`exec bash -c 'trap "echo cleaned" TERM; node server.js 3>&1 > access.log | ` + cat + `; cat access.log; rm access.log'`, "cleaned\n" + flushed},
-		"trap above a background job":      {`exec bash -c 'trap "kill %1 2> /dev/null" TERM; sleep 600 & node server.js; true'`, flushed},
 		"trap that ends a worker first":    {`exec bash -c 'trap "kill \$worker; wait \$worker; kill \$!; wait" TERM; node worker.js on & worker=$!; ` + waitForWorker + `node server.js & wait'`, "worker 1\n" + flushed},
 		"trap above a background pipeline": {`exec bash -c 'trap "sleep 0.3; kill \$(jobs -p); wait" TERM; node server.js | ` + cat + ` & wait'`, flushed},
 		"trap that waits for a worker":     {`exec bash -c 'trap "kill \$worker; wait \$worker; kill \$!; wait" TERM; node worker.js on & worker=$!; ` + waitForWorker + `node server.js <&0 & wait'`, "worker 1\n" + flushed},
 		"script that waits for a worker":   {"exec bash -c 'trap : TERM; node worker.js on & worker=$!; " + waitForWorker + "node server.js <&0 &\nwait $!\nkill $worker\nwait $worker\nkill $!\nwait'", "worker 1\n" + flushed},
 		"bash that polls":                  {`exec bash -c 'trap "kill \$(jobs -p); wait; exit" TERM; node server.js | ` + cat + ` & while true; do sleep 1; done'`, flushed},
-		"bash above a pipeline":            {`exec bash -c 'trap "echo cleaned" TERM; node server.js | ` + cat + ` | ` + cat + `; true'`, flushed + "cleaned\n"},
-		"message before the signal":        {`exec node -e 'const child = require("child_process").fork("once.js", {execArgv: []}); child.on("message", () => process.exit()); process.on("SIGTERM", () => { child.send("drain"); setTimeout(() => child.kill(), 150); })'`, flushed},
-		"input from a pipe":                {"sleep 600 & trap 'kill $! 2> /dev/null' TERM; echo config | node server.js; true", flushed},
-		"input from a running command":     {"trap : TERM; sleep 600 | node server.js > access.log; cat access.log; rm access.log", flushed},
-		"input from a here-document":       {"sleep 600 & trap : TERM; node server.js <<END\nconfig\nEND\ntrue", flushed},
-		"pipeline without input":           {"trap : TERM; node server.js < /dev/null | " + cat + "; true", flushed},
-		"bash with input from a pipe":      {`exec bash -c 'sleep 600 & disown; trap : TERM; echo config | node server.js; true'`, flushed},
-		"bash with a here-string":          {`exec bash -c 'sleep 600 & disown; trap : TERM; node server.js <<< config; true'`, flushed},
-		"bash pipeline without input":      {`exec bash -c 'trap : TERM; node server.js < /dev/null | ` + cat + `; true'`, flushed},
 		"bash that repeats a wait":         {`exec bash -c '` + repeatedWait + `'`, "worker 1\n" + flushed},
 		"shell that repeats a wait":        {repeatedWait, "worker 1\n" + flushed},
 		"shell that signals a worker last": {`trap 'kill $!; wait $!; sleep 0.2; kill $worker; wait' TERM; node worker.js on & worker=$!; ` + waitForWorker + `node server.js & wait`, flushed + "worker 1\n"},
 		"Python handler that writes":       {`exec python3 -c 'import os, signal, subprocess as s; p = s.Popen(["node", "messages.js"], stdin=-1); signal.signal(15, lambda *_: os.write(p.stdin.fileno(), b"x")); p.wait()'`, flushed},
-		"worker that flushes at EOF":       {`trap : TERM; { ` + waitForWorker + `exec node server.js; } | node -e 'process.stdin.resume().on("end", () => setTimeout(console.log, 500, "shipped")); fs.writeFileSync("started", "")'; true`, "shipped\n"},
-		"trap that waits for a helper":     {`trap 'kill $!; wait; echo cleaned' TERM; sleep 600 & node server.js & wait`, "cleaned\n"},
-		"restart loop":                     {"while true; do node server.js; done", flushed},
-		"pipeline":                         {"node server.js | cat", flushed},
-		"worker beside the server":         {`(trap 'echo worker; exit' TERM; sleep 600 & wait; sleep 600) & exec sh -c "node server.js; true"`, flushed + "worker\n"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			directory := writeArtifact(t, "npm", map[string]string{
-				"server.js": slowShutdownServer, "start.sh": test.script, "package.json": `{"scripts": {"start": "node server.js"}}`,
-				"init.py": groupInit, "wrapper.js": forwardingWrapper, "messages.js": messageServer, "worker.js": slowWorker, "once.js": oneShotServer,
-			})
-			var output outputTail
-			spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "start.sh"}, ReadinessPath: "/"})
-			spec.Log = output.writeChunk
-			restored := restoreSnapshot(t, d, spec)
-			require.Equal(t, "served", callApp(t, restored, "/", ""))
-			restored.Stop(4 * testTimeout) // A wrapper that is given its half exceeds testTimeout.
-			require.NoError(t, waitForExit(t, restored))
-			require.True(t, strings.HasSuffix(output.String(), test.expectedOutput), "output: %q", output.String())
-		})
-	}
+		"stop file":                        {"trap 'kill $!; touch stop; wait' TERM; (until [ -e stop ]; do sleep 0.2; done; sleep 2; echo worker 1) & node server.js & wait", "worker 1\n"},
+		"timeout above a wrapper":          {"exec timeout 1d node wrapper.js tolerant", "flushed SIGTERM\n"},
+	}, stopLikeAContainer, stopWithoutTimeout)
+}
+
+// In a container, the exit of the main process would kill these servers or workers.
+func TestOrphansGetOneSIGTERM(t *testing.T) {
+	checkShutdowns(t, map[string]shutdownCase{
+		"npm":                               {"exec npm start --no-update-notifier", flushed},
+		"shell":                             {"node server.js; true", flushed},
+		"shell that forwards":               {"trap 'kill $!' TERM; node server.js & wait", flushed},
+		"init whose child exits first":      {`exec python3 init.py sh -c 'trap : TERM; sh -c "node server.js tolerant; true"; i=0; while [ $i -lt 50000 ]; do i=$((i + 1)); done'`, "flushed SIGTERM\n"},
+		"shell that exits before a worker":  {`trap 'kill $worker $!' TERM; node worker.js once & worker=$!; ` + waitForWorker + `node server.js & wait`, "worker 1\n"},
+		"message before the signal":         {`exec node -e 'const child = require("child_process").fork("once.js", {execArgv: []}); child.on("message", () => process.exit()); process.on("SIGTERM", () => { child.send("drain"); setTimeout(() => child.kill(), 150); })'`, flushed},
+		"restart loop":                      {"while true; do node server.js; done", flushed},
+		"pipeline":                          {"node server.js | cat", flushed},
+		"worker beside the server":          {`(trap 'echo worker; exit' TERM; sleep 600 & wait; sleep 600) & exec sh -c "node server.js; true"`, flushed + "worker\n"},
+		"orphaned process group":            {`exec python3 init.py python3 -c 'import os, subprocess; subprocess.run(["node", "server.js"], preexec_fn=os.setpgrp)'`, flushed},
+		"worker below a launcher":           {"node launcher.js 'child.kill()' & " + waitForWorker + "exec node server.js", flushed + "worker 1\n"},
+		"launcher that exits":               {"node launcher.js 'process.exit()' & " + waitForWorker + "exec node server.js", flushed + "worker 1\n"},
+		"EXIT trap":                         {"exec bash -c 'node worker.js on & " + waitForWorker + `node server.js & trap "kill \$(jobs -p)" EXIT; wait'`, "worker 1\n"},
+		"external kill":                     {"exec bash -c 'node worker.js on & " + waitForWorker + `node server.js & trap "jobs -p | xargs kill" EXIT; wait'`, "worker 1\n"},
+		"signal after a sleep":              {"trap 'sleep 0.5; kill $worker $!' TERM; node worker.js on & worker=$!; " + waitForWorker + "node server.js & wait; true", "worker 1\n"},
+		"permanent handler after a message": {`exec node -e 'const child = require("child_process").fork("counting.js", {execArgv: []}); child.on("message", () => process.exit()); process.on("SIGTERM", () => { child.send("drain"); setTimeout(() => child.kill(), 150); })'`, flushed},
+	}, stopWithoutTimeout)
+}
+
+// No process of these scripts passes SIGTERM on, so a container would end with SIGKILL.
+func TestProcessBelowAWaitingWrapperGetsSIGTERMBeforeSIGKILL(t *testing.T) {
+	checkShutdowns(t, map[string]shutdownCase{
+		"shell with a trap":              {"trap 'echo cleaned' TERM; node server.js; true", flushed + "cleaned\n"},
+		"init below a shell":             {"trap : TERM; python3 init.py node wrapper.js; true", flushed},
+		"trap above a pipeline":          {"trap 'echo cleaned' TERM; node server.js | cat; true", flushed + "cleaned\n"},
+		"pipeline of standard error":     {"trap 'echo cleaned' TERM; node server.js 2>&1 > access.log | " + cat + "; cat access.log; rm access.log", "cleaned\n" + flushed},
+		"pipeline of another descriptor": {`exec bash -c 'trap "echo cleaned" TERM; node server.js 3>&1 > access.log | ` + cat + `; cat access.log; rm access.log'`, "cleaned\n" + flushed},
+		"trap above a background job":    {`exec bash -c 'trap "kill %1 2> /dev/null" TERM; sleep 600 & node server.js; true'`, flushed},
+		"bash above a pipeline":          {`exec bash -c 'trap "echo cleaned" TERM; node server.js | ` + cat + ` | ` + cat + `; true'`, flushed + "cleaned\n"},
+		"input from a pipe":              {"sleep 600 & trap 'kill $! 2> /dev/null' TERM; echo config | node server.js; true", flushed},
+		"input from a running command":   {"trap : TERM; sleep 600 | node server.js > access.log; cat access.log; rm access.log", flushed},
+		"input from a here-document":     {"sleep 600 & trap : TERM; node server.js <<END\nconfig\nEND\ntrue", flushed},
+		"pipeline without input":         {"trap : TERM; node server.js < /dev/null | " + cat + "; true", flushed},
+		"bash with input from a pipe":    {`exec bash -c 'sleep 600 & disown; trap : TERM; echo config | node server.js; true'`, flushed},
+		"bash with a here-string":        {`exec bash -c 'sleep 600 & disown; trap : TERM; node server.js <<< config; true'`, flushed},
+		"bash pipeline without input":    {`exec bash -c 'trap : TERM; node server.js < /dev/null | ` + cat + `; true'`, flushed},
+		"worker that flushes at EOF":     {`trap : TERM; { ` + waitForWorker + `exec node server.js; } | node -e 'process.on("SIGTERM", () => {}); process.stdin.resume().on("end", () => setTimeout(console.log, 500, "shipped")); fs.writeFileSync("started", "")'; true`, "shipped\n"},
+		"trap that waits for a helper":   {`trap 'kill $!; wait; echo cleaned' TERM; sleep 600 & node server.js & wait`, "cleaned\n"},
+		"launcher that waits":            {"node launcher.js 0 200 & " + waitForWorker + "exec node server.js", flushed + "worker 1\n"},
+		"trap that calls a worker":       {`trap 'curl -s 127.0.0.1:9000; kill $!' TERM; node -e 'http.createServer((_, r) => r.end()).listen(9000, () => require("./worker.js"))' worker on 200 & ` + waitForWorker + "node server.js & wait; true", flushed + "worker 1\n"},
+		"worker that gets no signal":     {"trap 'kill $!; wait' TERM; node worker.js on 200 & " + waitForWorker + "node server.js & wait", flushed + "worker 1\n"},
+		"server that closes its pipe":    {`exec bash -c 'trap : TERM; node server.js >&2 | (trap exit TERM; sleep 600 & wait); true'`, flushed},
+	}, func(app driver.Instance) { app.Stop(5 * time.Second) })
+}
+
+func TestOnlyTheMainProcessIsSignalledWhileItRuns(t *testing.T) {
+	checkShutdowns(t, map[string]shutdownCase{
+		"server and worker": {
+			`trap 'sleep 1.5; kill -9 $worker $!; wait 2> /dev/null; echo done' TERM; node worker.js on 0 & worker=$!; ` + waitForWorker +
+				`echo started; node server.js & wait`,
+			"started\ndone\n",
+		},
+	}, stopLikeAContainer, stopWithoutTimeout)
 }
 
 func TestForcedKillAndDiscardedFilesAreLogged(t *testing.T) {
@@ -174,133 +246,6 @@ func TestWrapperBelowOneThatUsesItsWholeTimeCanStillForward(t *testing.T) {
 	restored.Stop(20 * time.Second)
 	_ = waitForExit(t, restored) // The shell's status is that of its interrupted command.
 	require.Contains(t, output.String(), "flushed null\n")
-}
-
-func TestServerFinishesItsShutdownAfterItsGroupIsContinued(t *testing.T) {
-	d := startDriver(t, Config{})
-	for name, command := range map[string][]string{
-		"GNU timeout above a forwarding wrapper": {"timeout", "1d", "node", "wrapper.js"},
-		"short timeout below an init": {"python3", "init.py", "node", "-e", `const child = require("child_process").spawn("node", ["server.js"], {stdio: "inherit"});
-const isStopped = () => /State:.[Tt]/.test(require("fs").readFileSync("/proc/" + child.pid + "/status"));
-process.on("SIGTERM", () => {
-  child.kill();
-  for (const end = Date.now() + 1000; isStopped();) if (Date.now() > end) return child.kill("SIGKILL");
-})`},
-		"orphaned process group": {"python3", "init.py", "python3", "-c", `import os, subprocess; subprocess.run(["node", "server.js"], preexec_fn=os.setpgrp)`},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			directory := writeArtifact(t, "node", map[string]string{"server.js": slowShutdownServer, "init.py": groupInit, "wrapper.js": forwardingWrapper})
-			spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: command, ReadinessPath: "/"})
-			checkShutdown := func() error {
-				var output outputTail
-				spec.Log = output.writeChunk
-				restored := restoreSnapshot(t, d, spec)
-				require.Equal(t, "served", callApp(t, restored, "/", ""))
-				restored.Stop(2 * testTimeout)
-				_ = waitForExit(t, restored) // The wrapper's status depends on how its child ended.
-				if !strings.Contains(output.String(), "flushed") {
-					return fmt.Errorf("output = %q, expected the server's flush", output.String())
-				}
-				return nil
-			}
-			if name == "short timeout below an init" {
-				knownbug.ExpectInAnyAttempt(t, name, checkShutdown)
-			} else {
-				require.NoError(t, checkShutdown())
-			}
-		})
-	}
-}
-
-func TestPermanentHandlerGetsOneSIGTERMAfterAMessage(t *testing.T) {
-	d := startDriver(t, Config{})
-	directory := writeArtifact(t, "node", map[string]string{
-		"server.js": oneShotServer + `let signalCount = 0; process.on("SIGTERM", () => signalCount++ && process.exit(1));`,
-		"wrapper.js": `const child = require("child_process").fork("server.js").on("message", () => process.exit());
-process.on("SIGTERM", () => { child.send("drain"); setTimeout(() => child.kill(), 150); })`,
-	})
-	knownbug.ExpectInAnyAttempt(t, "second SIGTERM after a message", func() error {
-		var output outputTail
-		spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"node", "wrapper.js"}, ReadinessPath: "/"})
-		spec.Log = output.writeChunk
-		restored := restoreSnapshot(t, d, spec)
-		require.Equal(t, "served", callApp(t, restored, "/", ""))
-		restored.Stop(2 * testTimeout)
-		require.NoError(t, waitForExit(t, restored))
-		if !strings.Contains(output.String(), "flushed") {
-			return fmt.Errorf("output = %q, expected the server's flush", output.String())
-		}
-		return nil
-	})
-}
-
-func TestWorkerThatItsWrapperDoesNotSignalGetsTheRemainingTimeout(t *testing.T) {
-	d := startDriver(t, Config{})
-	directory := writeArtifact(t, "node", map[string]string{
-		"server.js": slowShutdownServer, "worker.js": slowWorker,
-		"start.sh": "trap 'kill $!; wait' TERM; node worker.js on & until [ -e started ]; do sleep 0.01; done; node server.js & wait",
-	})
-	knownbug.ExpectInAnyAttempt(t, "worker gets half of the timeout", func() error {
-		var output outputTail
-		spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "start.sh"}, ReadinessPath: "/"})
-		spec.Log = output.writeChunk
-		restored := restoreSnapshot(t, d, spec)
-		require.Equal(t, "served", callApp(t, restored, "/", ""))
-		restored.Stop(3 * time.Second) // The server needs 0.3 s, and the worker 2 s.
-		_ = waitForExit(t, restored)   // The status depends on whether the worker was killed.
-		if !strings.Contains(output.String(), "worker 1\n") {
-			return fmt.Errorf("output = %q, expected the worker's shutdown", output.String())
-		}
-		return nil
-	})
-}
-
-func TestWorkerFinishesItsShutdown(t *testing.T) {
-	t.Parallel()
-	d := startDriver(t, Config{})
-	const launcher = `const child = require("child_process").spawn("node", ["worker.js", "on"], {stdio: "inherit"});
-process.on("SIGTERM", () => setTimeout(() => eval(process.argv[2]), 50));`
-	const waitForWorker = " & until [ -e started ]; do sleep 0.01; done; "
-	bugByCase := map[string]string{
-		"own launcher":         "a worker gets SIGTERM from both the host and its launcher",
-		"stop file":            "the host's SIGTERM interrupts the shutdown of a worker without a handler",
-		"signal after a sleep": "a worker gets a second SIGTERM after its wrapper's late one",
-	}
-	for name, script := range map[string]string{
-		"own launcher":         "node launcher.js 'child.kill()'" + waitForWorker + "exec node server.js",
-		"launcher that exits":  "node launcher.js 'process.exit()'" + waitForWorker + "exec node server.js",
-		"launcher that waits":  "node launcher.js 0" + waitForWorker + "exec node server.js",
-		"EXIT trap":            "exec bash -c 'node worker.js on" + waitForWorker + `node server.js & trap "kill \$(jobs -p)" EXIT; wait'`,
-		"external kill":        "exec bash -c 'node worker.js on" + waitForWorker + `node server.js & trap "jobs -p | xargs kill" EXIT; wait'`,
-		"trap that calls it":   `trap 'curl -s 127.0.0.1:9000; kill $!' TERM; node -e 'http.createServer((_, r) => r.end()).listen(9000, () => require("./worker.js"))' worker on` + waitForWorker + "node server.js & wait; true",
-		"stop file":            "trap 'kill $!; touch stop; wait' TERM; (until [ -e stop ]; do sleep 0.2; done; sleep 2; echo worker 1) & node server.js & wait",
-		"signal after a sleep": "trap 'sleep 0.5; kill $worker $!' TERM; node worker.js on & worker=$!; true" + waitForWorker + "node server.js & wait; true",
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			directory := writeArtifact(t, "node", map[string]string{"server.js": slowShutdownServer, "worker.js": slowWorker, "launcher.js": launcher, "start.sh": script})
-			spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "start.sh"}, ReadinessPath: "/"})
-			checkShutdown := func() error {
-				var output outputTail
-				spec.Log = output.writeChunk
-				restored := restoreSnapshot(t, d, spec)
-				require.Equal(t, "served", callApp(t, restored, "/", ""))
-				restored.Stop(2 * testTimeout)
-				require.NoError(t, waitForExit(t, restored))
-				require.Contains(t, output.String(), "flushed")
-				if !strings.Contains(output.String(), "worker 1\n") {
-					return fmt.Errorf("output = %q, expected one shutdown of the worker", output.String())
-				}
-				return nil
-			}
-			if bug, isKnown := bugByCase[name]; isKnown {
-				knownbug.ExpectInAnyAttempt(t, bug, checkShutdown)
-			} else {
-				require.NoError(t, checkShutdown())
-			}
-		})
-	}
 }
 
 // tsx kills a child that is paused for 30 ms. A pause shows as a context switch of a thread that never wakes.
@@ -355,7 +300,7 @@ http.server.HTTPServer(("", 8080), Handler).serve_forever()`})
 	}
 }
 
-func TestGuardStopsTheThreadsOfAServerThatWasJustResumed(t *testing.T) {
+func TestGuardStopsTheThreadsOfAServerDuringItsShutdown(t *testing.T) {
 	t.Parallel()
 	d := startDriver(t, Config{})
 	directory := writeArtifact(t, "python3", map[string]string{"server.py": `
@@ -384,7 +329,7 @@ func requireFlushAtEachStop(t *testing.T, d *Driver, spec driver.RestoreSpec) {
 	}
 }
 
-func TestMainThreadOfAPausedServerReceivesSIGTERM(t *testing.T) {
+func TestMainThreadOfAWrappedServerReceivesSIGTERM(t *testing.T) {
 	t.Parallel()
 	d := startDriver(t, Config{})
 	directory := writeArtifact(t, "python3", map[string]string{"server.py": `
@@ -398,7 +343,7 @@ signal.pause()`})
 	requireFlushAtEachStop(t, d, spec)
 }
 
-func TestKillEndsPausedProcesses(t *testing.T) {
+func TestKillEndsAShutdownInProgress(t *testing.T) {
 	t.Parallel()
 	d := startDriver(t, Config{})
 	directory := writeArtifact(t, "node", map[string]string{"server.js": slowShutdownServer, "worker.js": slowWorker})
@@ -419,27 +364,4 @@ func TestKillEndsPausedProcesses(t *testing.T) {
 			require.NoError(t, waitForExit(t, restored))
 		})
 	}
-}
-
-func TestForegroundServerThatClosesItsPipeGetsTheWholeTimeout(t *testing.T) {
-	t.Parallel()
-	d := startDriver(t, Config{})
-	directory := writeArtifact(t, "node", map[string]string{
-		"server.js": `require("http").createServer((request, response) => response.end("served")).listen(process.env.PORT);
-process.once("SIGTERM", () => setTimeout(() => { console.error("flushed"); process.exit(); }, 2500));`,
-		"start.sh": "trap : TERM; node server.js > /dev/null | sleep 600; true",
-	})
-	knownbug.ExpectInAnyAttempt(t, "a server that has closed its end of a pipe gets half of the timeout", func() error {
-		var output outputTail
-		spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"bash", "start.sh"}, ReadinessPath: "/", ShutdownTimeout: time.Second})
-		spec.Log = output.writeChunk
-		restored := restoreSnapshot(t, d, spec)
-		require.Equal(t, "served", callApp(t, restored, "/", ""))
-		restored.Stop(4 * time.Second) // The server needs 2.5 s.
-		_ = waitForExit(t, restored)   // The status depends on whether the server was killed.
-		if !strings.Contains(output.String(), "flushed") {
-			return fmt.Errorf("output = %q, expected the server's flush", output.String())
-		}
-		return nil
-	})
 }

@@ -4,6 +4,7 @@ package process
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -39,7 +40,7 @@ process.on("SIGTERM", () => {
 	spec.Log = output.writeChunk
 	restored := restoreSnapshot(t, d, spec)
 	require.Equal(t, "served", callApp(t, restored, "/", ""))
-	restored.Stop(100 * testTimeout) // A pause for a sixteenth of this outlasts waitForExit.
+	restored.Stop(20 * time.Second) // The sidecar of a shell with a trap gets SIGTERM after half of this.
 	require.NoError(t, waitForExit(t, restored))
 	require.Contains(t, output.String(), "flushed")
 }

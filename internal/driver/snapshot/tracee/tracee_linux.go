@@ -39,7 +39,6 @@ type Thread struct {
 	mustPoll bool
 	// skipsVfork makes a polling wait return errInVfork.
 	skipsVfork bool
-	isInVfork  bool // a wait has returned errInVfork
 	modified   bool
 	reaped     bool
 }
@@ -91,7 +90,6 @@ func (t *Thread) waitForEvent() (unix.WaitStatus, error) {
 		case err != nil || id == t.ID:
 			t.reaped = true
 		case t.skipsVfork && delay >= time.Millisecond && isInVfork(t.ID):
-			t.isInVfork = true
 			return 0, errInVfork
 		case delay < time.Millisecond || !hasExited(t.ID): // reading the state costs more than a typical wait
 			interval := unix.NsecToTimespec(int64(delay))

@@ -22,6 +22,6 @@ func TestSignalOutlastsALackOfDescriptors(t *testing.T) {
 	app := exec.Command("sleep", "60")
 	require.NoError(t, app.Start())
 	time.AfterFunc(10*time.Millisecond, sandboxtest.ExhaustDescriptors(t))
-	processTree{app.Process.Pid: {directory: "/proc/" + strconv.Itoa(app.Process.Pid)}}.sendSignal(unix.SIGTERM)
+	require.NoError(t, appProcess{directory: "/proc/" + strconv.Itoa(app.Process.Pid)}.sendSignal(unix.SIGTERM))
 	require.ErrorContains(t, app.Wait(), "terminated")
 }
