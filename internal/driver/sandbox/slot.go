@@ -76,7 +76,8 @@ func (s *slot) createNamespaces(ctx context.Context, config *Config) error {
 	addTransfer(program, addSocket(unix.AF_NETLINK, unix.SOCK_RAW, unix.NETLINK_ROUTE))
 	if config.Proxy != nil {
 		addTransfer(program, addSocket(unix.AF_NETLINK, unix.SOCK_RAW, unix.NETLINK_NETFILTER),
-			addSocket(unix.AF_INET, unix.SOCK_STREAM, 0), addSocket(unix.AF_INET, unix.SOCK_DGRAM, 0), addSocket(unix.AF_INET, unix.SOCK_RAW, unix.IPPROTO_TCP))
+			addSocket(unix.AF_INET, unix.SOCK_STREAM, 0), addSocket(unix.AF_INET, unix.SOCK_DGRAM, 0),
+			addSocket(unix.AF_INET, unix.SOCK_DGRAM, 0), addSocket(unix.AF_INET, unix.SOCK_RAW, unix.IPPROTO_TCP))
 	}
 	descriptors, err := s.slotParent.Run(ctx, program)
 	if err != nil {
@@ -91,7 +92,9 @@ func (s *slot) createNamespaces(ctx context.Context, config *Config) error {
 	if err := egress.EnableLoopback(descriptors[0]); err != nil || config.Proxy == nil {
 		return err
 	}
-	s.endpoint, err = config.Proxy.NewEndpoint(egress.Sockets{Route: files[0], Netfilter: files[1], TCP: files[2], UDP: files[3], RawTCP: files[4]})
+	s.endpoint, err = config.Proxy.NewEndpoint(egress.Sockets{
+		Route: files[0], Netfilter: files[1], TCP: files[2], DNS: files[3], UDP: files[4], RawTCP: files[5],
+	})
 	return err
 }
 

@@ -162,9 +162,10 @@ type handshake struct {
 	accepted chan *net.TCPConn
 }
 
-func (h *handshake) sendPacket(packet []byte) {
-	// Every route leads to the loopback device. If the packet is lost, the app's kernel repeats its SYN.
-	_, _ = h.endpoint.rawSocket.WriteTo(packet, &net.IPAddr{IP: net.IP(packet[ipDestinationOffset:minHeaderBytes])})
+// sendPacket takes a packet of any protocol, with its IP header.
+func (e *Endpoint) sendPacket(packet []byte) {
+	// Every route leads to the loopback device. If a TCP segment is lost, the app's kernel repeats its SYN.
+	_, _ = e.rawSocket.WriteTo(packet, &net.IPAddr{IP: net.IP(packet[ipDestinationOffset:minHeaderBytes])})
 }
 
 // discard leaves the call unanswered, so that its next SYN starts another handshake.
@@ -174,7 +175,7 @@ func (h *handshake) discard() { h.endpoint.handshakes.completeFlow(h.syn.flow, n
 // but the kernel ignores one that arrives while the app is still inside connect.
 func (h *handshake) refuse() {
 	h.discard()
-	h.sendPacket(h.syn.encodeReset())
+	h.endpoint.sendPacket(h.syn.encodeReset())
 }
 
 // accept completes the call. It returns nil if the app has closed its socket.
@@ -185,7 +186,7 @@ func (h *handshake) accept() *net.TCPConn {
 // acceptWithin returns nil after attemptCount SYNs, or when ctx ends.
 func (h *handshake) acceptWithin(ctx context.Context, attemptCount int) *net.TCPConn {
 	for ; attemptCount > 0 && ctx.Err() == nil; attemptCount-- {
-		h.sendPacket(h.syn.encodePacket(h.syn.header))
+		h.endpoint.sendPacket(h.syn.encodePacket(h.syn.header))
 		select {
 		case app := <-h.accepted:
 			return app

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -66,10 +67,12 @@ func encodeRoutes(prohibited []netip.Prefix) []byte {
 	return requests
 }
 
-// encodeRuleset returns the nftables batch for the rule
+// encodeRuleset returns the nftables batch for the rules
 //
 //	ip daddr != 127.0.0.0/8 meta l4proto tcp tproxy to 127.0.0.53:53
+//	ip daddr != 127.0.0.0/8 meta l4proto udp meta mark 0 tproxy to 127.0.0.53:54
 //
+// The host's own replies have approvalMark.
 // Unlike NAT, tproxy needs no connection tracking, which would slow every request.
 func encodeRuleset() ([]byte, error) {
 	// The library cannot use a socket of another namespace without privileges,
@@ -93,15 +96,21 @@ func encodeRuleset() ([]byte, error) {
 		Name: "egress", Table: table, Type: nftables.ChainTypeFilter,
 		Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityMangle,
 	})
-	connection.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: []expr.Any{
-		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: ipDestinationOffset, Len: 1},
-		&expr.Cmp{Register: 1, Op: expr.CmpOpNeq, Data: []byte{loopbackOctet}},
-		&expr.Meta{Register: 1, Key: expr.MetaKeyL4PROTO},
-		&expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: []byte{unix.IPPROTO_TCP}},
-		&expr.Immediate{Register: 1, Data: proxyAddress.Addr().AsSlice()},
-		&expr.Immediate{Register: 2, Data: binary.BigEndian.AppendUint16(nil, proxyAddress.Port())},
-		&expr.TProxy{Family: unix.NFPROTO_IPV4, RegAddr: 1, RegPort: 2},
-	}})
+	addRule := func(protocol byte, target netip.AddrPort, conditions ...expr.Any) {
+		connection.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: slices.Concat([]expr.Any{
+			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: ipDestinationOffset, Len: 1},
+			&expr.Cmp{Register: 1, Op: expr.CmpOpNeq, Data: []byte{loopbackOctet}},
+			&expr.Meta{Register: 1, Key: expr.MetaKeyL4PROTO},
+			&expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: []byte{protocol}},
+		}, conditions, []expr.Any{
+			&expr.Immediate{Register: 1, Data: target.Addr().AsSlice()},
+			&expr.Immediate{Register: 2, Data: binary.BigEndian.AppendUint16(nil, target.Port())},
+			&expr.TProxy{Family: unix.NFPROTO_IPV4, RegAddr: 1, RegPort: 2},
+		})})
+	}
+	addRule(unix.IPPROTO_TCP, proxyAddress)
+	addRule(unix.IPPROTO_UDP, datagramAddress,
+		&expr.Meta{Register: 1, Key: expr.MetaKeyMARK}, &expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: make([]byte, 4)})
 	if err := connection.Flush(); err != nil {
 		return nil, fmt.Errorf("encode the nftables ruleset: %w", err)
 	}
