@@ -87,6 +87,7 @@ func (r *router) startIngress(ctx context.Context, listeners ingress.Listeners) 
 	slog.Info("accepting client connections", "address", listeners.Plain.Addr())
 	active, err := ingress.Start(ctx, r.ingress, listeners)
 	r.isAccepting.Store(err == nil)
+	r.pinReleaser.setIngress(active)
 	return active, err
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	clusterclient "cirrus.example/cirrus/internal/cluster/client"
 	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/cluster/pki"
@@ -53,6 +54,7 @@ type router struct {
 	certificates *certificates.Store
 	domains      *domainChecker
 	ingress      ingress.Config
+	pinReleaser  pinReleaser
 
 	tableLoaded chan struct{}
 	// isDrainRequested follows `cirrus node drain`; statusSignal reports that it may have changed.
@@ -219,7 +221,11 @@ func (r *router) followTable(ctx context.Context, follower *clusterclient.Follow
 
 func (r *router) newFollower() *clusterclient.Follower {
 	markLoaded := sync.OnceFunc(func() { close(r.tableLoaded) })
-	return clusterclient.NewFollower(r.controllers, clusterclient.FollowerConfig{CachePath: r.getTablePath(), ObserveMessage: r.domains.recordFeedMessage, Apply: func(update *clusterclient.Update) {
+	observeMessage := func(message *clusterv1.FeedUpdate) {
+		r.domains.recordFeedMessage(message)
+		r.pinReleaser.addNotices(message.ExpiringRevisions)
+	}
+	return clusterclient.NewFollower(r.controllers, clusterclient.FollowerConfig{CachePath: r.getTablePath(), ObserveMessage: observeMessage, Apply: func(update *clusterclient.Update) {
 		r.applyStoredDrainRequest(update.Nodes)
 		if r.table.Apply(update); r.table.IsLoaded() {
 			markLoaded()

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/model/retention"
 	"cirrus.example/cirrus/test/harness"
 )
 
@@ -59,6 +60,24 @@ func TestKeepAliveConnectionNeverChangesRevision(t *testing.T) {
 	require.Equal(t, oldRevision, response.Header.Get("Cirrus-Revision"))
 	require.Equal(t, "old", response.Header.Get("App-Version"))
 	require.True(t, response.ClosesConnection)
+}
+
+func TestKeepAliveConnectionClosesBeforeItsRevisionIsPruned(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{})
+	cluster.DeployTestApp(t, "pinned", "--start-mode", "boot", "--suspend", "never")
+	router := cluster.GetNode("router-0")
+	connection := harness.Connect(t, router)
+	_, err := connection.Get("pinned", "/")
+	require.NoError(t, err)
+	for index := range retention.RevisionCount - 1 {
+		cluster.RunCommand(t, "update", "pinned", "--env", fmt.Sprint("VERSION=", index))
+	}
+	harness.WaitUntil(t, "the router closes the connection", func() bool {
+		return harness.ReadMetric(t, router, "cirrus_router_connections") == 0
+	})
+	_, err = connection.Get("pinned", "/")
+	require.Error(t, err)
 }
 
 func TestBodiesStreamInBothDirections(t *testing.T) {

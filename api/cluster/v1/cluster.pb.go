@@ -105,8 +105,10 @@ type FeedUpdate struct {
 	// the unchanged ones, because the tombstone of a deleted one may have expired.
 	HasDomainNames bool     `protobuf:"varint,60,opt,name=has_domain_names,json=hasDomainNames,proto3" json:"has_domain_names,omitempty"`
 	DomainNames    []string `protobuf:"bytes,61,rep,name=domain_names,json=domainNames,proto3" json:"domain_names,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Routers only. They are not repeated for a router that has missed them.
+	ExpiringRevisions []*ExpiringRevisions `protobuf:"bytes,70,rep,name=expiring_revisions,json=expiringRevisions,proto3" json:"expiring_revisions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FeedUpdate) Reset() {
@@ -216,6 +218,75 @@ func (x *FeedUpdate) GetDomainNames() []string {
 	return nil
 }
 
+func (x *FeedUpdate) GetExpiringRevisions() []*ExpiringRevisions {
+	if x != nil {
+		return x.ExpiringRevisions
+	}
+	return nil
+}
+
+// ExpiringRevisions tells routers to close the connections of revisions that later deploys will soon prune:
+// those below min_recent_revision, except revisions_with_traffic.
+type ExpiringRevisions struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	ServiceKey           string                 `protobuf:"bytes,1,opt,name=service_key,json=serviceKey,proto3" json:"service_key,omitempty"`
+	MinRecentRevision    uint64                 `protobuf:"varint,2,opt,name=min_recent_revision,json=minRecentRevision,proto3" json:"min_recent_revision,omitempty"`
+	RevisionsWithTraffic []uint64               `protobuf:"varint,3,rep,packed,name=revisions_with_traffic,json=revisionsWithTraffic,proto3" json:"revisions_with_traffic,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *ExpiringRevisions) Reset() {
+	*x = ExpiringRevisions{}
+	mi := &file_cluster_v1_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiringRevisions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiringRevisions) ProtoMessage() {}
+
+func (x *ExpiringRevisions) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_v1_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiringRevisions.ProtoReflect.Descriptor instead.
+func (*ExpiringRevisions) Descriptor() ([]byte, []int) {
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ExpiringRevisions) GetServiceKey() string {
+	if x != nil {
+		return x.ServiceKey
+	}
+	return ""
+}
+
+func (x *ExpiringRevisions) GetMinRecentRevision() uint64 {
+	if x != nil {
+		return x.MinRecentRevision
+	}
+	return 0
+}
+
+func (x *ExpiringRevisions) GetRevisionsWithTraffic() []uint64 {
+	if x != nil {
+		return x.RevisionsWithTraffic
+	}
+	return nil
+}
+
 // NodeAddresses lists a node's listeners as HOST:PORT. A removed node has none.
 type NodeAddresses struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -230,7 +301,7 @@ type NodeAddresses struct {
 
 func (x *NodeAddresses) Reset() {
 	*x = NodeAddresses{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[2]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +313,7 @@ func (x *NodeAddresses) String() string {
 func (*NodeAddresses) ProtoMessage() {}
 
 func (x *NodeAddresses) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[2]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,7 +326,7 @@ func (x *NodeAddresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddresses.ProtoReflect.Descriptor instead.
 func (*NodeAddresses) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NodeAddresses) GetName() string {
@@ -294,7 +365,7 @@ type GetStoreRevisionRequest struct {
 
 func (x *GetStoreRevisionRequest) Reset() {
 	*x = GetStoreRevisionRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[3]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +377,7 @@ func (x *GetStoreRevisionRequest) String() string {
 func (*GetStoreRevisionRequest) ProtoMessage() {}
 
 func (x *GetStoreRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[3]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +390,7 @@ func (x *GetStoreRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStoreRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetStoreRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 type GetStoreRevisionResponse struct {
@@ -332,7 +403,7 @@ type GetStoreRevisionResponse struct {
 
 func (x *GetStoreRevisionResponse) Reset() {
 	*x = GetStoreRevisionResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[4]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +415,7 @@ func (x *GetStoreRevisionResponse) String() string {
 func (*GetStoreRevisionResponse) ProtoMessage() {}
 
 func (x *GetStoreRevisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[4]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +428,7 @@ func (x *GetStoreRevisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStoreRevisionResponse.ProtoReflect.Descriptor instead.
 func (*GetStoreRevisionResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetStoreRevisionResponse) GetStoreRevision() int64 {
@@ -385,7 +456,7 @@ type ReportFormerNodesRequest struct {
 
 func (x *ReportFormerNodesRequest) Reset() {
 	*x = ReportFormerNodesRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[5]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +468,7 @@ func (x *ReportFormerNodesRequest) String() string {
 func (*ReportFormerNodesRequest) ProtoMessage() {}
 
 func (x *ReportFormerNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[5]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +481,7 @@ func (x *ReportFormerNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportFormerNodesRequest.ProtoReflect.Descriptor instead.
 func (*ReportFormerNodesRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReportFormerNodesRequest) GetNodes() []*NodeEndpoint {
@@ -435,7 +506,7 @@ type ReportFormerNodesResponse struct {
 
 func (x *ReportFormerNodesResponse) Reset() {
 	*x = ReportFormerNodesResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[6]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +518,7 @@ func (x *ReportFormerNodesResponse) String() string {
 func (*ReportFormerNodesResponse) ProtoMessage() {}
 
 func (x *ReportFormerNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[6]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +531,7 @@ func (x *ReportFormerNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportFormerNodesResponse.ProtoReflect.Descriptor instead.
 func (*ReportFormerNodesResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 type RenewCertificateRequest struct {
@@ -473,7 +544,7 @@ type RenewCertificateRequest struct {
 
 func (x *RenewCertificateRequest) Reset() {
 	*x = RenewCertificateRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[7]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +556,7 @@ func (x *RenewCertificateRequest) String() string {
 func (*RenewCertificateRequest) ProtoMessage() {}
 
 func (x *RenewCertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[7]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +569,7 @@ func (x *RenewCertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificateRequest.ProtoReflect.Descriptor instead.
 func (*RenewCertificateRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RenewCertificateRequest) GetPublicKey() []byte {
@@ -517,7 +588,7 @@ type RenewCertificateResponse struct {
 
 func (x *RenewCertificateResponse) Reset() {
 	*x = RenewCertificateResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[8]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +600,7 @@ func (x *RenewCertificateResponse) String() string {
 func (*RenewCertificateResponse) ProtoMessage() {}
 
 func (x *RenewCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[8]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +613,7 @@ func (x *RenewCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificateResponse.ProtoReflect.Descriptor instead.
 func (*RenewCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RenewCertificateResponse) GetCertificatePem() []byte {
@@ -562,7 +633,7 @@ type UpdateHoldersRequest struct {
 
 func (x *UpdateHoldersRequest) Reset() {
 	*x = UpdateHoldersRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[9]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +645,7 @@ func (x *UpdateHoldersRequest) String() string {
 func (*UpdateHoldersRequest) ProtoMessage() {}
 
 func (x *UpdateHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[9]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +658,7 @@ func (x *UpdateHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHoldersRequest.ProtoReflect.Descriptor instead.
 func (*UpdateHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UpdateHoldersRequest) GetChanges() []*HolderChange {
@@ -612,7 +683,7 @@ type HolderChange struct {
 
 func (x *HolderChange) Reset() {
 	*x = HolderChange{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[10]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +695,7 @@ func (x *HolderChange) String() string {
 func (*HolderChange) ProtoMessage() {}
 
 func (x *HolderChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[10]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +708,7 @@ func (x *HolderChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderChange.ProtoReflect.Descriptor instead.
 func (*HolderChange) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HolderChange) GetShard() uint32 {
@@ -690,7 +761,7 @@ type UpdateHoldersResponse struct {
 
 func (x *UpdateHoldersResponse) Reset() {
 	*x = UpdateHoldersResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[11]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +773,7 @@ func (x *UpdateHoldersResponse) String() string {
 func (*UpdateHoldersResponse) ProtoMessage() {}
 
 func (x *UpdateHoldersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[11]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +786,7 @@ func (x *UpdateHoldersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHoldersResponse.ProtoReflect.Descriptor instead.
 func (*UpdateHoldersResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 type GetBootSpecRequest struct {
@@ -728,7 +799,7 @@ type GetBootSpecRequest struct {
 
 func (x *GetBootSpecRequest) Reset() {
 	*x = GetBootSpecRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[12]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +811,7 @@ func (x *GetBootSpecRequest) String() string {
 func (*GetBootSpecRequest) ProtoMessage() {}
 
 func (x *GetBootSpecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[12]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +824,7 @@ func (x *GetBootSpecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBootSpecRequest.ProtoReflect.Descriptor instead.
 func (*GetBootSpecRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetBootSpecRequest) GetServiceKey() string {
@@ -778,7 +849,7 @@ type GetDataKeyRequest struct {
 
 func (x *GetDataKeyRequest) Reset() {
 	*x = GetDataKeyRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[13]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +861,7 @@ func (x *GetDataKeyRequest) String() string {
 func (*GetDataKeyRequest) ProtoMessage() {}
 
 func (x *GetDataKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[13]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +874,7 @@ func (x *GetDataKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDataKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetDataKeyRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 type GetDataKeyResponse struct {
@@ -815,7 +886,7 @@ type GetDataKeyResponse struct {
 
 func (x *GetDataKeyResponse) Reset() {
 	*x = GetDataKeyResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[14]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +898,7 @@ func (x *GetDataKeyResponse) String() string {
 func (*GetDataKeyResponse) ProtoMessage() {}
 
 func (x *GetDataKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[14]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +911,7 @@ func (x *GetDataKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDataKeyResponse.ProtoReflect.Descriptor instead.
 func (*GetDataKeyResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetDataKeyResponse) GetMaterial() []byte {
@@ -860,7 +931,7 @@ type GetBlobRequest struct {
 
 func (x *GetBlobRequest) Reset() {
 	*x = GetBlobRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +943,7 @@ func (x *GetBlobRequest) String() string {
 func (*GetBlobRequest) ProtoMessage() {}
 
 func (x *GetBlobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +956,7 @@ func (x *GetBlobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlobRequest.ProtoReflect.Descriptor instead.
 func (*GetBlobRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetBlobRequest) GetProject() string {
@@ -912,7 +983,7 @@ type GetBlobResponse struct {
 
 func (x *GetBlobResponse) Reset() {
 	*x = GetBlobResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +995,7 @@ func (x *GetBlobResponse) String() string {
 func (*GetBlobResponse) ProtoMessage() {}
 
 func (x *GetBlobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1008,7 @@ func (x *GetBlobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlobResponse.ProtoReflect.Descriptor instead.
 func (*GetBlobResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetBlobResponse) GetData() []byte {
@@ -963,7 +1034,7 @@ type ReportUsageRequest struct {
 
 func (x *ReportUsageRequest) Reset() {
 	*x = ReportUsageRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1046,7 @@ func (x *ReportUsageRequest) String() string {
 func (*ReportUsageRequest) ProtoMessage() {}
 
 func (x *ReportUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1059,7 @@ func (x *ReportUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportUsageRequest.ProtoReflect.Descriptor instead.
 func (*ReportUsageRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReportUsageRequest) GetReporterId() string {
@@ -1026,7 +1097,7 @@ type ServiceUsage struct {
 
 func (x *ServiceUsage) Reset() {
 	*x = ServiceUsage{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1109,7 @@ func (x *ServiceUsage) String() string {
 func (*ServiceUsage) ProtoMessage() {}
 
 func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1122,7 @@ func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceUsage.ProtoReflect.Descriptor instead.
 func (*ServiceUsage) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ServiceUsage) GetServiceKey() string {
@@ -1099,7 +1170,7 @@ type WakeSample struct {
 
 func (x *WakeSample) Reset() {
 	*x = WakeSample{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1182,7 @@ func (x *WakeSample) String() string {
 func (*WakeSample) ProtoMessage() {}
 
 func (x *WakeSample) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1195,7 @@ func (x *WakeSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeSample.ProtoReflect.Descriptor instead.
 func (*WakeSample) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WakeSample) GetTimeUnixMillis() int64 {
@@ -1149,7 +1220,7 @@ type ReportUsageResponse struct {
 
 func (x *ReportUsageResponse) Reset() {
 	*x = ReportUsageResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1232,7 @@ func (x *ReportUsageResponse) String() string {
 func (*ReportUsageResponse) ProtoMessage() {}
 
 func (x *ReportUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1245,7 @@ func (x *ReportUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportUsageResponse.ProtoReflect.Descriptor instead.
 func (*ReportUsageResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 type GetAcmeValueRequest struct {
@@ -1186,7 +1257,7 @@ type GetAcmeValueRequest struct {
 
 func (x *GetAcmeValueRequest) Reset() {
 	*x = GetAcmeValueRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1269,7 @@ func (x *GetAcmeValueRequest) String() string {
 func (*GetAcmeValueRequest) ProtoMessage() {}
 
 func (x *GetAcmeValueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1282,7 @@ func (x *GetAcmeValueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAcmeValueRequest.ProtoReflect.Descriptor instead.
 func (*GetAcmeValueRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetAcmeValueRequest) GetKey() string {
@@ -1231,7 +1302,7 @@ type AcmeValue struct {
 
 func (x *AcmeValue) Reset() {
 	*x = AcmeValue{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1314,7 @@ func (x *AcmeValue) String() string {
 func (*AcmeValue) ProtoMessage() {}
 
 func (x *AcmeValue) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1327,7 @@ func (x *AcmeValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcmeValue.ProtoReflect.Descriptor instead.
 func (*AcmeValue) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AcmeValue) GetValue() []byte {
@@ -1283,7 +1354,7 @@ type PutAcmeValueRequest struct {
 
 func (x *PutAcmeValueRequest) Reset() {
 	*x = PutAcmeValueRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1366,7 @@ func (x *PutAcmeValueRequest) String() string {
 func (*PutAcmeValueRequest) ProtoMessage() {}
 
 func (x *PutAcmeValueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1379,7 @@ func (x *PutAcmeValueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutAcmeValueRequest.ProtoReflect.Descriptor instead.
 func (*PutAcmeValueRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PutAcmeValueRequest) GetKey() string {
@@ -1333,7 +1404,7 @@ type PutAcmeValueResponse struct {
 
 func (x *PutAcmeValueResponse) Reset() {
 	*x = PutAcmeValueResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1416,7 @@ func (x *PutAcmeValueResponse) String() string {
 func (*PutAcmeValueResponse) ProtoMessage() {}
 
 func (x *PutAcmeValueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1429,7 @@ func (x *PutAcmeValueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutAcmeValueResponse.ProtoReflect.Descriptor instead.
 func (*PutAcmeValueResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 type DeleteAcmeValueRequest struct {
@@ -1371,7 +1442,7 @@ type DeleteAcmeValueRequest struct {
 
 func (x *DeleteAcmeValueRequest) Reset() {
 	*x = DeleteAcmeValueRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1454,7 @@ func (x *DeleteAcmeValueRequest) String() string {
 func (*DeleteAcmeValueRequest) ProtoMessage() {}
 
 func (x *DeleteAcmeValueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1467,7 @@ func (x *DeleteAcmeValueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAcmeValueRequest.ProtoReflect.Descriptor instead.
 func (*DeleteAcmeValueRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DeleteAcmeValueRequest) GetKey() string {
@@ -1414,7 +1485,7 @@ type DeleteAcmeValueResponse struct {
 
 func (x *DeleteAcmeValueResponse) Reset() {
 	*x = DeleteAcmeValueResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1497,7 @@ func (x *DeleteAcmeValueResponse) String() string {
 func (*DeleteAcmeValueResponse) ProtoMessage() {}
 
 func (x *DeleteAcmeValueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1510,7 @@ func (x *DeleteAcmeValueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAcmeValueResponse.ProtoReflect.Descriptor instead.
 func (*DeleteAcmeValueResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 type ListAcmeKeysRequest struct {
@@ -1451,7 +1522,7 @@ type ListAcmeKeysRequest struct {
 
 func (x *ListAcmeKeysRequest) Reset() {
 	*x = ListAcmeKeysRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1534,7 @@ func (x *ListAcmeKeysRequest) String() string {
 func (*ListAcmeKeysRequest) ProtoMessage() {}
 
 func (x *ListAcmeKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1547,7 @@ func (x *ListAcmeKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcmeKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListAcmeKeysRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListAcmeKeysRequest) GetPrefix() string {
@@ -1496,7 +1567,7 @@ type ListAcmeKeysResponse struct {
 
 func (x *ListAcmeKeysResponse) Reset() {
 	*x = ListAcmeKeysResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1579,7 @@ func (x *ListAcmeKeysResponse) String() string {
 func (*ListAcmeKeysResponse) ProtoMessage() {}
 
 func (x *ListAcmeKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1592,7 @@ func (x *ListAcmeKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcmeKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListAcmeKeysResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListAcmeKeysResponse) GetKeys() []string {
@@ -1543,7 +1614,7 @@ type SetAcmeLockRequest struct {
 
 func (x *SetAcmeLockRequest) Reset() {
 	*x = SetAcmeLockRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[29]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1626,7 @@ func (x *SetAcmeLockRequest) String() string {
 func (*SetAcmeLockRequest) ProtoMessage() {}
 
 func (x *SetAcmeLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[29]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1639,7 @@ func (x *SetAcmeLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAcmeLockRequest.ProtoReflect.Descriptor instead.
 func (*SetAcmeLockRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetAcmeLockRequest) GetName() string {
@@ -1602,7 +1673,7 @@ type SetAcmeLockResponse struct {
 
 func (x *SetAcmeLockResponse) Reset() {
 	*x = SetAcmeLockResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[30]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1685,7 @@ func (x *SetAcmeLockResponse) String() string {
 func (*SetAcmeLockResponse) ProtoMessage() {}
 
 func (x *SetAcmeLockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[30]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1698,7 @@ func (x *SetAcmeLockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAcmeLockResponse.ProtoReflect.Descriptor instead.
 func (*SetAcmeLockResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetAcmeLockResponse) GetSucceeded() bool {
@@ -1647,7 +1718,7 @@ const file_cluster_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x1f\n" +
 	"\vknown_nodes\x18\x03 \x03(\tR\n" +
-	"knownNodes\"\xcb\x04\n" +
+	"knownNodes\"\xa0\x05\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12:\n" +
@@ -1660,7 +1731,13 @@ const file_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x0enode_addresses\x18( \x03(\v2 .cirrus.cluster.v1.NodeAddressesR\rnodeAddresses\x12<\n" +
 	"\bremovals\x182 \x03(\v2 .cirrus.cluster.v1.RemovalRecordR\bremovals\x12(\n" +
 	"\x10has_domain_names\x18< \x01(\bR\x0ehasDomainNames\x12!\n" +
-	"\fdomain_names\x18= \x03(\tR\vdomainNames\"\xae\x01\n" +
+	"\fdomain_names\x18= \x03(\tR\vdomainNames\x12S\n" +
+	"\x12expiring_revisions\x18F \x03(\v2$.cirrus.cluster.v1.ExpiringRevisionsR\x11expiringRevisions\"\x9a\x01\n" +
+	"\x11ExpiringRevisions\x12\x1f\n" +
+	"\vservice_key\x18\x01 \x01(\tR\n" +
+	"serviceKey\x12.\n" +
+	"\x13min_recent_revision\x18\x02 \x01(\x04R\x11minRecentRevision\x124\n" +
+	"\x16revisions_with_traffic\x18\x03 \x03(\x04R\x14revisionsWithTraffic\"\xae\x01\n" +
 	"\rNodeAddresses\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x11private_listeners\x18\x02 \x03(\tR\x10privateListeners\x12)\n" +
@@ -1772,95 +1849,97 @@ func file_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_v1_cluster_proto_rawDescData
 }
 
-var file_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_cluster_v1_cluster_proto_goTypes = []any{
 	(*WatchFeedRequest)(nil),          // 0: cirrus.cluster.v1.WatchFeedRequest
 	(*FeedUpdate)(nil),                // 1: cirrus.cluster.v1.FeedUpdate
-	(*NodeAddresses)(nil),             // 2: cirrus.cluster.v1.NodeAddresses
-	(*GetStoreRevisionRequest)(nil),   // 3: cirrus.cluster.v1.GetStoreRevisionRequest
-	(*GetStoreRevisionResponse)(nil),  // 4: cirrus.cluster.v1.GetStoreRevisionResponse
-	(*ReportFormerNodesRequest)(nil),  // 5: cirrus.cluster.v1.ReportFormerNodesRequest
-	(*ReportFormerNodesResponse)(nil), // 6: cirrus.cluster.v1.ReportFormerNodesResponse
-	(*RenewCertificateRequest)(nil),   // 7: cirrus.cluster.v1.RenewCertificateRequest
-	(*RenewCertificateResponse)(nil),  // 8: cirrus.cluster.v1.RenewCertificateResponse
-	(*UpdateHoldersRequest)(nil),      // 9: cirrus.cluster.v1.UpdateHoldersRequest
-	(*HolderChange)(nil),              // 10: cirrus.cluster.v1.HolderChange
-	(*UpdateHoldersResponse)(nil),     // 11: cirrus.cluster.v1.UpdateHoldersResponse
-	(*GetBootSpecRequest)(nil),        // 12: cirrus.cluster.v1.GetBootSpecRequest
-	(*GetDataKeyRequest)(nil),         // 13: cirrus.cluster.v1.GetDataKeyRequest
-	(*GetDataKeyResponse)(nil),        // 14: cirrus.cluster.v1.GetDataKeyResponse
-	(*GetBlobRequest)(nil),            // 15: cirrus.cluster.v1.GetBlobRequest
-	(*GetBlobResponse)(nil),           // 16: cirrus.cluster.v1.GetBlobResponse
-	(*ReportUsageRequest)(nil),        // 17: cirrus.cluster.v1.ReportUsageRequest
-	(*ServiceUsage)(nil),              // 18: cirrus.cluster.v1.ServiceUsage
-	(*WakeSample)(nil),                // 19: cirrus.cluster.v1.WakeSample
-	(*ReportUsageResponse)(nil),       // 20: cirrus.cluster.v1.ReportUsageResponse
-	(*GetAcmeValueRequest)(nil),       // 21: cirrus.cluster.v1.GetAcmeValueRequest
-	(*AcmeValue)(nil),                 // 22: cirrus.cluster.v1.AcmeValue
-	(*PutAcmeValueRequest)(nil),       // 23: cirrus.cluster.v1.PutAcmeValueRequest
-	(*PutAcmeValueResponse)(nil),      // 24: cirrus.cluster.v1.PutAcmeValueResponse
-	(*DeleteAcmeValueRequest)(nil),    // 25: cirrus.cluster.v1.DeleteAcmeValueRequest
-	(*DeleteAcmeValueResponse)(nil),   // 26: cirrus.cluster.v1.DeleteAcmeValueResponse
-	(*ListAcmeKeysRequest)(nil),       // 27: cirrus.cluster.v1.ListAcmeKeysRequest
-	(*ListAcmeKeysResponse)(nil),      // 28: cirrus.cluster.v1.ListAcmeKeysResponse
-	(*SetAcmeLockRequest)(nil),        // 29: cirrus.cluster.v1.SetAcmeLockRequest
-	(*SetAcmeLockResponse)(nil),       // 30: cirrus.cluster.v1.SetAcmeLockResponse
-	(*ClusterRecord)(nil),             // 31: cirrus.cluster.v1.ClusterRecord
-	(*NodeRecord)(nil),                // 32: cirrus.cluster.v1.NodeRecord
-	(*ShardRecord)(nil),               // 33: cirrus.cluster.v1.ShardRecord
-	(*ServiceRecord)(nil),             // 34: cirrus.cluster.v1.ServiceRecord
-	(*DomainRecord)(nil),              // 35: cirrus.cluster.v1.DomainRecord
-	(*RemovalRecord)(nil),             // 36: cirrus.cluster.v1.RemovalRecord
-	(*NodeEndpoint)(nil),              // 37: cirrus.cluster.v1.NodeEndpoint
-	(*Spread)(nil),                    // 38: cirrus.cluster.v1.Spread
-	(*v1.BootSpec)(nil),               // 39: cirrus.host.v1.BootSpec
+	(*ExpiringRevisions)(nil),         // 2: cirrus.cluster.v1.ExpiringRevisions
+	(*NodeAddresses)(nil),             // 3: cirrus.cluster.v1.NodeAddresses
+	(*GetStoreRevisionRequest)(nil),   // 4: cirrus.cluster.v1.GetStoreRevisionRequest
+	(*GetStoreRevisionResponse)(nil),  // 5: cirrus.cluster.v1.GetStoreRevisionResponse
+	(*ReportFormerNodesRequest)(nil),  // 6: cirrus.cluster.v1.ReportFormerNodesRequest
+	(*ReportFormerNodesResponse)(nil), // 7: cirrus.cluster.v1.ReportFormerNodesResponse
+	(*RenewCertificateRequest)(nil),   // 8: cirrus.cluster.v1.RenewCertificateRequest
+	(*RenewCertificateResponse)(nil),  // 9: cirrus.cluster.v1.RenewCertificateResponse
+	(*UpdateHoldersRequest)(nil),      // 10: cirrus.cluster.v1.UpdateHoldersRequest
+	(*HolderChange)(nil),              // 11: cirrus.cluster.v1.HolderChange
+	(*UpdateHoldersResponse)(nil),     // 12: cirrus.cluster.v1.UpdateHoldersResponse
+	(*GetBootSpecRequest)(nil),        // 13: cirrus.cluster.v1.GetBootSpecRequest
+	(*GetDataKeyRequest)(nil),         // 14: cirrus.cluster.v1.GetDataKeyRequest
+	(*GetDataKeyResponse)(nil),        // 15: cirrus.cluster.v1.GetDataKeyResponse
+	(*GetBlobRequest)(nil),            // 16: cirrus.cluster.v1.GetBlobRequest
+	(*GetBlobResponse)(nil),           // 17: cirrus.cluster.v1.GetBlobResponse
+	(*ReportUsageRequest)(nil),        // 18: cirrus.cluster.v1.ReportUsageRequest
+	(*ServiceUsage)(nil),              // 19: cirrus.cluster.v1.ServiceUsage
+	(*WakeSample)(nil),                // 20: cirrus.cluster.v1.WakeSample
+	(*ReportUsageResponse)(nil),       // 21: cirrus.cluster.v1.ReportUsageResponse
+	(*GetAcmeValueRequest)(nil),       // 22: cirrus.cluster.v1.GetAcmeValueRequest
+	(*AcmeValue)(nil),                 // 23: cirrus.cluster.v1.AcmeValue
+	(*PutAcmeValueRequest)(nil),       // 24: cirrus.cluster.v1.PutAcmeValueRequest
+	(*PutAcmeValueResponse)(nil),      // 25: cirrus.cluster.v1.PutAcmeValueResponse
+	(*DeleteAcmeValueRequest)(nil),    // 26: cirrus.cluster.v1.DeleteAcmeValueRequest
+	(*DeleteAcmeValueResponse)(nil),   // 27: cirrus.cluster.v1.DeleteAcmeValueResponse
+	(*ListAcmeKeysRequest)(nil),       // 28: cirrus.cluster.v1.ListAcmeKeysRequest
+	(*ListAcmeKeysResponse)(nil),      // 29: cirrus.cluster.v1.ListAcmeKeysResponse
+	(*SetAcmeLockRequest)(nil),        // 30: cirrus.cluster.v1.SetAcmeLockRequest
+	(*SetAcmeLockResponse)(nil),       // 31: cirrus.cluster.v1.SetAcmeLockResponse
+	(*ClusterRecord)(nil),             // 32: cirrus.cluster.v1.ClusterRecord
+	(*NodeRecord)(nil),                // 33: cirrus.cluster.v1.NodeRecord
+	(*ShardRecord)(nil),               // 34: cirrus.cluster.v1.ShardRecord
+	(*ServiceRecord)(nil),             // 35: cirrus.cluster.v1.ServiceRecord
+	(*DomainRecord)(nil),              // 36: cirrus.cluster.v1.DomainRecord
+	(*RemovalRecord)(nil),             // 37: cirrus.cluster.v1.RemovalRecord
+	(*NodeEndpoint)(nil),              // 38: cirrus.cluster.v1.NodeEndpoint
+	(*Spread)(nil),                    // 39: cirrus.cluster.v1.Spread
+	(*v1.BootSpec)(nil),               // 40: cirrus.host.v1.BootSpec
 }
 var file_cluster_v1_cluster_proto_depIdxs = []int32{
-	31, // 0: cirrus.cluster.v1.FeedUpdate.cluster:type_name -> cirrus.cluster.v1.ClusterRecord
-	32, // 1: cirrus.cluster.v1.FeedUpdate.nodes:type_name -> cirrus.cluster.v1.NodeRecord
-	33, // 2: cirrus.cluster.v1.FeedUpdate.shards:type_name -> cirrus.cluster.v1.ShardRecord
-	34, // 3: cirrus.cluster.v1.FeedUpdate.services:type_name -> cirrus.cluster.v1.ServiceRecord
-	35, // 4: cirrus.cluster.v1.FeedUpdate.domains:type_name -> cirrus.cluster.v1.DomainRecord
-	2,  // 5: cirrus.cluster.v1.FeedUpdate.node_addresses:type_name -> cirrus.cluster.v1.NodeAddresses
-	36, // 6: cirrus.cluster.v1.FeedUpdate.removals:type_name -> cirrus.cluster.v1.RemovalRecord
-	37, // 7: cirrus.cluster.v1.ReportFormerNodesRequest.nodes:type_name -> cirrus.cluster.v1.NodeEndpoint
-	10, // 8: cirrus.cluster.v1.UpdateHoldersRequest.changes:type_name -> cirrus.cluster.v1.HolderChange
-	38, // 9: cirrus.cluster.v1.HolderChange.spreads:type_name -> cirrus.cluster.v1.Spread
-	18, // 10: cirrus.cluster.v1.ReportUsageRequest.services:type_name -> cirrus.cluster.v1.ServiceUsage
-	19, // 11: cirrus.cluster.v1.ServiceUsage.wake_samples:type_name -> cirrus.cluster.v1.WakeSample
-	0,  // 12: cirrus.cluster.v1.ClusterService.WatchFeed:input_type -> cirrus.cluster.v1.WatchFeedRequest
-	3,  // 13: cirrus.cluster.v1.ClusterService.GetStoreRevision:input_type -> cirrus.cluster.v1.GetStoreRevisionRequest
-	5,  // 14: cirrus.cluster.v1.ClusterService.ReportFormerNodes:input_type -> cirrus.cluster.v1.ReportFormerNodesRequest
-	7,  // 15: cirrus.cluster.v1.ClusterService.RenewCertificate:input_type -> cirrus.cluster.v1.RenewCertificateRequest
-	9,  // 16: cirrus.cluster.v1.ClusterService.UpdateHolders:input_type -> cirrus.cluster.v1.UpdateHoldersRequest
-	12, // 17: cirrus.cluster.v1.ClusterService.GetBootSpec:input_type -> cirrus.cluster.v1.GetBootSpecRequest
-	13, // 18: cirrus.cluster.v1.ClusterService.GetDataKey:input_type -> cirrus.cluster.v1.GetDataKeyRequest
-	15, // 19: cirrus.cluster.v1.ClusterService.GetBlob:input_type -> cirrus.cluster.v1.GetBlobRequest
-	17, // 20: cirrus.cluster.v1.ClusterService.ReportUsage:input_type -> cirrus.cluster.v1.ReportUsageRequest
-	21, // 21: cirrus.cluster.v1.ClusterService.GetAcmeValue:input_type -> cirrus.cluster.v1.GetAcmeValueRequest
-	23, // 22: cirrus.cluster.v1.ClusterService.PutAcmeValue:input_type -> cirrus.cluster.v1.PutAcmeValueRequest
-	25, // 23: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:input_type -> cirrus.cluster.v1.DeleteAcmeValueRequest
-	27, // 24: cirrus.cluster.v1.ClusterService.ListAcmeKeys:input_type -> cirrus.cluster.v1.ListAcmeKeysRequest
-	29, // 25: cirrus.cluster.v1.ClusterService.SetAcmeLock:input_type -> cirrus.cluster.v1.SetAcmeLockRequest
-	1,  // 26: cirrus.cluster.v1.ClusterService.WatchFeed:output_type -> cirrus.cluster.v1.FeedUpdate
-	4,  // 27: cirrus.cluster.v1.ClusterService.GetStoreRevision:output_type -> cirrus.cluster.v1.GetStoreRevisionResponse
-	6,  // 28: cirrus.cluster.v1.ClusterService.ReportFormerNodes:output_type -> cirrus.cluster.v1.ReportFormerNodesResponse
-	8,  // 29: cirrus.cluster.v1.ClusterService.RenewCertificate:output_type -> cirrus.cluster.v1.RenewCertificateResponse
-	11, // 30: cirrus.cluster.v1.ClusterService.UpdateHolders:output_type -> cirrus.cluster.v1.UpdateHoldersResponse
-	39, // 31: cirrus.cluster.v1.ClusterService.GetBootSpec:output_type -> cirrus.host.v1.BootSpec
-	14, // 32: cirrus.cluster.v1.ClusterService.GetDataKey:output_type -> cirrus.cluster.v1.GetDataKeyResponse
-	16, // 33: cirrus.cluster.v1.ClusterService.GetBlob:output_type -> cirrus.cluster.v1.GetBlobResponse
-	20, // 34: cirrus.cluster.v1.ClusterService.ReportUsage:output_type -> cirrus.cluster.v1.ReportUsageResponse
-	22, // 35: cirrus.cluster.v1.ClusterService.GetAcmeValue:output_type -> cirrus.cluster.v1.AcmeValue
-	24, // 36: cirrus.cluster.v1.ClusterService.PutAcmeValue:output_type -> cirrus.cluster.v1.PutAcmeValueResponse
-	26, // 37: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:output_type -> cirrus.cluster.v1.DeleteAcmeValueResponse
-	28, // 38: cirrus.cluster.v1.ClusterService.ListAcmeKeys:output_type -> cirrus.cluster.v1.ListAcmeKeysResponse
-	30, // 39: cirrus.cluster.v1.ClusterService.SetAcmeLock:output_type -> cirrus.cluster.v1.SetAcmeLockResponse
-	26, // [26:40] is the sub-list for method output_type
-	12, // [12:26] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	32, // 0: cirrus.cluster.v1.FeedUpdate.cluster:type_name -> cirrus.cluster.v1.ClusterRecord
+	33, // 1: cirrus.cluster.v1.FeedUpdate.nodes:type_name -> cirrus.cluster.v1.NodeRecord
+	34, // 2: cirrus.cluster.v1.FeedUpdate.shards:type_name -> cirrus.cluster.v1.ShardRecord
+	35, // 3: cirrus.cluster.v1.FeedUpdate.services:type_name -> cirrus.cluster.v1.ServiceRecord
+	36, // 4: cirrus.cluster.v1.FeedUpdate.domains:type_name -> cirrus.cluster.v1.DomainRecord
+	3,  // 5: cirrus.cluster.v1.FeedUpdate.node_addresses:type_name -> cirrus.cluster.v1.NodeAddresses
+	37, // 6: cirrus.cluster.v1.FeedUpdate.removals:type_name -> cirrus.cluster.v1.RemovalRecord
+	2,  // 7: cirrus.cluster.v1.FeedUpdate.expiring_revisions:type_name -> cirrus.cluster.v1.ExpiringRevisions
+	38, // 8: cirrus.cluster.v1.ReportFormerNodesRequest.nodes:type_name -> cirrus.cluster.v1.NodeEndpoint
+	11, // 9: cirrus.cluster.v1.UpdateHoldersRequest.changes:type_name -> cirrus.cluster.v1.HolderChange
+	39, // 10: cirrus.cluster.v1.HolderChange.spreads:type_name -> cirrus.cluster.v1.Spread
+	19, // 11: cirrus.cluster.v1.ReportUsageRequest.services:type_name -> cirrus.cluster.v1.ServiceUsage
+	20, // 12: cirrus.cluster.v1.ServiceUsage.wake_samples:type_name -> cirrus.cluster.v1.WakeSample
+	0,  // 13: cirrus.cluster.v1.ClusterService.WatchFeed:input_type -> cirrus.cluster.v1.WatchFeedRequest
+	4,  // 14: cirrus.cluster.v1.ClusterService.GetStoreRevision:input_type -> cirrus.cluster.v1.GetStoreRevisionRequest
+	6,  // 15: cirrus.cluster.v1.ClusterService.ReportFormerNodes:input_type -> cirrus.cluster.v1.ReportFormerNodesRequest
+	8,  // 16: cirrus.cluster.v1.ClusterService.RenewCertificate:input_type -> cirrus.cluster.v1.RenewCertificateRequest
+	10, // 17: cirrus.cluster.v1.ClusterService.UpdateHolders:input_type -> cirrus.cluster.v1.UpdateHoldersRequest
+	13, // 18: cirrus.cluster.v1.ClusterService.GetBootSpec:input_type -> cirrus.cluster.v1.GetBootSpecRequest
+	14, // 19: cirrus.cluster.v1.ClusterService.GetDataKey:input_type -> cirrus.cluster.v1.GetDataKeyRequest
+	16, // 20: cirrus.cluster.v1.ClusterService.GetBlob:input_type -> cirrus.cluster.v1.GetBlobRequest
+	18, // 21: cirrus.cluster.v1.ClusterService.ReportUsage:input_type -> cirrus.cluster.v1.ReportUsageRequest
+	22, // 22: cirrus.cluster.v1.ClusterService.GetAcmeValue:input_type -> cirrus.cluster.v1.GetAcmeValueRequest
+	24, // 23: cirrus.cluster.v1.ClusterService.PutAcmeValue:input_type -> cirrus.cluster.v1.PutAcmeValueRequest
+	26, // 24: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:input_type -> cirrus.cluster.v1.DeleteAcmeValueRequest
+	28, // 25: cirrus.cluster.v1.ClusterService.ListAcmeKeys:input_type -> cirrus.cluster.v1.ListAcmeKeysRequest
+	30, // 26: cirrus.cluster.v1.ClusterService.SetAcmeLock:input_type -> cirrus.cluster.v1.SetAcmeLockRequest
+	1,  // 27: cirrus.cluster.v1.ClusterService.WatchFeed:output_type -> cirrus.cluster.v1.FeedUpdate
+	5,  // 28: cirrus.cluster.v1.ClusterService.GetStoreRevision:output_type -> cirrus.cluster.v1.GetStoreRevisionResponse
+	7,  // 29: cirrus.cluster.v1.ClusterService.ReportFormerNodes:output_type -> cirrus.cluster.v1.ReportFormerNodesResponse
+	9,  // 30: cirrus.cluster.v1.ClusterService.RenewCertificate:output_type -> cirrus.cluster.v1.RenewCertificateResponse
+	12, // 31: cirrus.cluster.v1.ClusterService.UpdateHolders:output_type -> cirrus.cluster.v1.UpdateHoldersResponse
+	40, // 32: cirrus.cluster.v1.ClusterService.GetBootSpec:output_type -> cirrus.host.v1.BootSpec
+	15, // 33: cirrus.cluster.v1.ClusterService.GetDataKey:output_type -> cirrus.cluster.v1.GetDataKeyResponse
+	17, // 34: cirrus.cluster.v1.ClusterService.GetBlob:output_type -> cirrus.cluster.v1.GetBlobResponse
+	21, // 35: cirrus.cluster.v1.ClusterService.ReportUsage:output_type -> cirrus.cluster.v1.ReportUsageResponse
+	23, // 36: cirrus.cluster.v1.ClusterService.GetAcmeValue:output_type -> cirrus.cluster.v1.AcmeValue
+	25, // 37: cirrus.cluster.v1.ClusterService.PutAcmeValue:output_type -> cirrus.cluster.v1.PutAcmeValueResponse
+	27, // 38: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:output_type -> cirrus.cluster.v1.DeleteAcmeValueResponse
+	29, // 39: cirrus.cluster.v1.ClusterService.ListAcmeKeys:output_type -> cirrus.cluster.v1.ListAcmeKeysResponse
+	31, // 40: cirrus.cluster.v1.ClusterService.SetAcmeLock:output_type -> cirrus.cluster.v1.SetAcmeLockResponse
+	27, // [27:41] is the sub-list for method output_type
+	13, // [13:27] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_cluster_v1_cluster_proto_init() }
@@ -1877,7 +1956,7 @@ func file_cluster_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_v1_cluster_proto_rawDesc), len(file_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -10,10 +10,10 @@ import (
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
 	"cirrus.example/cirrus/internal/model/naming"
+	"cirrus.example/cirrus/internal/model/retention"
 )
 
-// retainedRevisionCount is the number of latest revisions that are kept even without traffic.
-const retainedRevisionCount = 10
+const retainedRevisionCount = retention.RevisionCount
 
 // FindRevision returns nil if record does not retain the revision.
 func FindRevision(record *clusterv1.ServiceRecord, revision uint64) *clusterv1.RevisionRecord {

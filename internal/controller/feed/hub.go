@@ -6,14 +6,15 @@ import (
 	"maps"
 	"slices"
 
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/model/naming"
-	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 )
 
 // Hub routes records to the streams that this controller serves.
@@ -159,6 +160,7 @@ func (h *Hub) observeService(key string, previous, record encodedService) {
 			enqueue(target, &target.pendingServices, record)
 		}
 	}
+	h.publishExpiringRevisions(record)
 }
 
 func (h *Hub) observeDomain(name string, previous, record *clusterv1.DomainRecord) {

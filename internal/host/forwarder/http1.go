@@ -1,7 +1,6 @@
 package forwarder
 
 import (
-	"bytes"
 	"errors"
 	"net/http"
 	"syscall"
@@ -200,7 +199,7 @@ func (c *http1Conn) beginBody(response *http1.Response) {
 	switch {
 	case !c.body.IsCloseDelimited():
 		c.exchange.closeCrashWatch()
-	case response.Status == http.StatusSwitchingProtocols && bytes.EqualFold(response.GetValue(http1.FieldUpgrade), []byte("websocket")):
+	case response.Status == http.StatusSwitchingProtocols && response.HasOnlyUpgradeProtocol(http1.UpgradeWebSocket):
 		c.webSocket = new(webSocketScanner)
 		c.exchange.crashWatch.Close() // The client sees a worker's crash from the missing close frame.
 	default:

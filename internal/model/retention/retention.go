@@ -1,7 +1,10 @@
-// Package retention has the periods on which controllers and hosts must agree.
+// Package retention has the limits on which controllers and hosts must agree.
 package retention
 
 import "time"
 
 // Logs is how long a host keeps a service's log after the last write.
 const Logs = 7 * 24 * time.Hour
+
+// RevisionCount is the number of a service's latest revisions that are kept even without traffic.
+const RevisionCount = 10

@@ -18,12 +18,15 @@ import (
 
 // Client is the client protocol's side of an Exchange. Exactly one of
 // OnResponseEnd, OnRefused and OnAborted is the last call, unless Cancel came
-// first. Only Start and RejectBody invoke a callback before they return.
+// first. Only Start, Resume and RejectBody invoke a callback before they return.
 type Client interface {
 	// OnPending reports that a host has taken the request, and has no instance for it yet. It may repeat.
 	OnPending(wait HostWait)
 	// OnLeased reports that the revision is chosen, for Pins.Add. It may repeat.
 	OnLeased()
+	// OnRerouted reports that the request needs a revision of service anew, because its domain has moved there,
+	// or because missingRevision, unless zero, no longer exists. The exchange waits for Resume, which may precede the return.
+	OnRerouted(service string, missingRevision naming.Revision)
 	// OnWritable reports that WriteBody may be called again after it returned false.
 	OnWritable()
 	// OnResponseHead delivers each interim head, and then the final one with the
@@ -52,16 +55,22 @@ type Request struct {
 	Head  *http1.Request
 	Peer  *rewrite.Peer
 	Route routing.Route
-	// Revision is Pins.Get(Route).
+	Pinning
+	// PinWaitDuration is how long the request has waited for another one's OnLeased.
+	PinWaitDuration time.Duration
+	// ReceiveWindow is how much of the body the client protocol buffers while WriteBody is paused.
+	ReceiveWindow int64
+}
+
+// Pinning is what a client connection has decided for a request. Only the connection
+// decides it, so that concurrent requests cannot choose different revisions.
+type Pinning struct {
+	// Revision is the result of Pins.Get.
 	Revision naming.Revision
 	// IsAwaited means that other requests wait for this one's OnLeased.
 	IsAwaited bool
-	// PinWaitDuration is how long the request has waited for another one's OnLeased.
-	PinWaitDuration time.Duration
 	// PinWait is what hosts have reported to the requests for which this one has waited.
 	PinWait HostWait
-	// ReceiveWindow is how much of the body the client protocol buffers while WriteBody is paused.
-	ReceiveWindow int64
 	// Refusal, if set, is the answer: the request failed while it waited for a pin.
 	Refusal failure.Code
 }
@@ -102,7 +111,6 @@ func (e *Exchange) Begin(dispatcher *Dispatcher, request Request, client Client)
 		client:     client,
 		id:         newRequestID(),
 		service:    request.Route.Service,
-		revision:   request.Revision,
 		startTime:  dispatcher.loop.Now() - request.PinWaitDuration,
 		isPreview:  request.Route.Preview != 0,
 		isPooled:   request.Peer.IsPooling,
@@ -130,6 +138,15 @@ func (e *Exchange) Start() {
 		e.refuse(failure.QueueFull)
 	default:
 		e.dispatcher.scheduler.Submit(&e.pending.scheduled, e.service, e.pending, e.startTime)
+	}
+}
+
+// Resume answers Client.OnRerouted.
+func (e *Exchange) Resume(pinning Pinning) {
+	if e.pending.applyPinning(pinning); pinning.Refusal != failure.None {
+		e.refuse(pinning.Refusal)
+	} else {
+		e.pending.scheduled.Restart()
 	}
 }
 

@@ -40,20 +40,27 @@ type pendingRequest struct {
 
 	reservedSize     int64 // in the activator buffer; zero while the request has a lease
 	isAwaited        bool
-	isPinnedPageLoad bool // rewrite.IsPageLoad, on a pinned connection
+	isPageLoad       bool // rewrite.IsPageLoad; evaluated only if the request is pinned, or may follow its domain to a pin
+	isPinnedPageLoad bool
 	isClientPaused   bool // WriteBody returned false, and OnWritable is due
 	isStreamBlocked  bool // the stream's Write returned false
 }
 
 func newPendingRequest(exchange *Exchange, request Request) *pendingRequest {
 	p := pendingRequestPool.Get().(*pendingRequest)
-	p.exchange, p.refusalCode, p.isAwaited = exchange, request.Refusal, request.IsAwaited
+	p.exchange = exchange
 	p.domain, p.clientConnectionID = request.Route.Domain, request.Peer.GetConnectionID()
-	p.isPinnedPageLoad = exchange.isPinned() && rewrite.IsPageLoad(request.Head, request.Peer)
-	p.scheduled.InheritWaitTimeout(request.PinWait.Timeout)
+	p.isPageLoad = (request.Revision != 0 || p.domain != "") && rewrite.IsPageLoad(request.Head, request.Peer)
+	p.applyPinning(request.Pinning)
 	p.request.initialize(request, &exchange.id)
 	exchange.dispatcher.load.unansweredRequests.Add(1)
 	return p
+}
+
+func (p *pendingRequest) applyPinning(pinning Pinning) {
+	p.exchange.revision, p.refusalCode, p.isAwaited = pinning.Revision, pinning.Refusal, pinning.IsAwaited
+	p.isPinnedPageLoad = p.isPageLoad && p.exchange.isPinned()
+	p.scheduled.InheritWaitTimeout(pinning.PinWait.Timeout)
 }
 
 func (p *pendingRequest) recycle() {
@@ -154,8 +161,8 @@ func (p *pendingRequest) handleRejection(rejection *session.Rejection) {
 	case service != e.service:
 		p.moveToService(service)
 	case isUnpinned && !e.isPreview:
-		e.revision = 0
-		p.scheduled.Restart()
+		p.scheduled.Pause()
+		e.client.OnRerouted(service, e.revision)
 	default:
 		p.scheduled.HandleRejection(rejection)
 	}
@@ -168,7 +175,8 @@ func (p *pendingRequest) moveToService(service string) {
 		// The wait timeout starts again: the previous service's queue_timeout may have allowed a longer wait than service does.
 		d := p.exchange.dispatcher
 		p.scheduled.Remove()
-		d.scheduler.Submit(&p.scheduled, service, p, d.loop.Now())
+		d.scheduler.Add(&p.scheduled, service, p, d.loop.Now())
+		p.exchange.client.OnRerouted(service, 0)
 	} else {
 		p.exchange.refuse(failure.QueueFull)
 	}

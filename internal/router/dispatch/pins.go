@@ -1,6 +1,9 @@
 package dispatch
 
 import (
+	"slices"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/model/naming"
 	"cirrus.example/cirrus/internal/router/activator"
 	"cirrus.example/cirrus/internal/router/routing"
@@ -8,6 +11,15 @@ import (
 
 // maxPinCount bounds the memory of a connection that addresses many services.
 const maxPinCount = 1024
+
+// ExpiringRevisions has, by service key, the revisions that later deploys will soon prune.
+type ExpiringRevisions map[string]*clusterv1.ExpiringRevisions
+
+func (e ExpiringRevisions) contains(service string, revision naming.Revision) bool {
+	notice := e[service]
+	return revision != 0 && uint64(revision) < notice.GetMinRecentRevision() &&
+		!slices.Contains(notice.GetRevisionsWithTraffic(), uint64(revision))
+}
 
 // Pins records the revision of each service that one client connection has
 // reached. The zero value is empty. It is not safe for concurrent use.
@@ -49,6 +61,26 @@ func (p *Pins) Remove(service string) {
 		p.firstRevision = 0
 	}
 	delete(p.others, service)
+}
+
+// RemoveRevision unpins service only if it is pinned to revision.
+func (p *Pins) RemoveRevision(service string, revision naming.Revision) {
+	if p.Get(routing.Route{Service: service}) == revision {
+		p.Remove(service)
+	}
+}
+
+// ListExpiring returns the services whose pinned revision expiring contains.
+func (p *Pins) ListExpiring(expiring ExpiringRevisions) (services []string) {
+	if expiring.contains(p.firstService, p.firstRevision) {
+		services = append(services, p.firstService)
+	}
+	for service, revision := range p.others {
+		if expiring.contains(service, revision) {
+			services = append(services, service)
+		}
+	}
+	return services
 }
 
 // IsFull reports that the connection must close after its open requests, since a pin is never evicted.

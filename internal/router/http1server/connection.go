@@ -87,7 +87,6 @@ type connection struct {
 type requestFlags struct {
 	isHTTP10         bool
 	isHead           bool
-	isWebSocket      bool // the Upgrade field offers no other protocol
 	isLast           bool // the client sends no request after it
 	awaitsContinue   bool
 	hasBodyBegun     bool

@@ -91,7 +91,6 @@ func (c *connection) startExchange(request *http1.Request, route routing.Route, 
 	c.request = requestFlags{
 		isHTTP10:       request.MinorVersion == 0,
 		isHead:         request.IsHead(),
-		isWebSocket:    bytes.EqualFold(request.GetValue(http1.FieldUpgrade), []byte("websocket")),
 		isLast:         request.Close,
 		awaitsContinue: request.ExpectContinue,
 	}
@@ -99,7 +98,8 @@ func (c *connection) startExchange(request *http1.Request, route routing.Route, 
 	if !c.peer.IsPooling && !c.worker.server.config.ChargeConnection(&c.projectCharge, route.Service) {
 		refusalCode, c.request.isLast = failure.QueueFull, true
 	}
-	c.exchange.Begin(c.worker.Dispatcher, dispatch.Request{Head: request, Peer: &c.peer, Route: route, Revision: c.pins.Get(route), Refusal: refusalCode}, c)
+	pinning := dispatch.Pinning{Revision: c.pins.Get(route), Refusal: refusalCode}
+	c.exchange.Begin(c.worker.Dispatcher, dispatch.Request{Head: request, Peer: &c.peer, Route: route, Pinning: pinning}, c)
 	consumed := 0
 	if request.HasBody() {
 		consumed = c.readBody(input)

@@ -2,11 +2,14 @@ package http1server
 
 import (
 	"net/http"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
+	"cirrus.example/cirrus/internal/model/naming"
 	"cirrus.example/cirrus/internal/router/dispatch"
 	"cirrus.example/cirrus/internal/router/rewrite"
+	"cirrus.example/cirrus/internal/router/routing"
 	"cirrus.example/cirrus/internal/transport/http1"
 	"cirrus.example/cirrus/internal/transport/session"
 )
@@ -18,6 +21,11 @@ func (c *connection) OnLeased() {
 	c.startUpload()
 }
 
+func (c *connection) OnRerouted(service string, missingRevision naming.Revision) {
+	c.pins.RemoveRevision(service, missingRevision)
+	c.exchange.Resume(dispatch.Pinning{Revision: c.pins.Get(routing.Route{Service: service})})
+}
+
 func (c *connection) OnWritable() { c.resumeUpload() }
 
 func (c *connection) OnResponseHead(head *session.ResponseHead) {
@@ -25,7 +33,7 @@ func (c *connection) OnResponseHead(head *session.ResponseHead) {
 	switch {
 	case head.Status == http.StatusSwitchingProtocols:
 		c.writeHeadText(head.Text)
-		c.startTunnel()
+		c.startTunnel(head)
 	case !head.IsInterim():
 		c.writeHeadText(head.Text)
 		c.writeFramingFields(head.BodyLength)
@@ -44,10 +52,13 @@ func (c *connection) writeHeadText(text []byte) {
 	c.probeLength = 0
 }
 
-func (c *connection) startTunnel() {
+func (c *connection) startTunnel(head *session.ResponseHead) {
 	c.state, c.framing, c.body = stateTunnel, framingIdentity, http1.NewCloseDelimitedDecoder()
 	c.request.closesConnection = true
-	if !c.request.isWebSocket { // A missing close frame shows a truncation, and a reset could discard that frame.
+	// A WebSocket's missing close frame shows a truncation, and a reset could discard that frame.
+	var response http1.Response
+	_, err := response.Parse(slices.Concat(head.Text, []byte("\r\n")))
+	if err != nil || !response.HasOnlyUpgradeProtocol(http1.UpgradeWebSocket) {
 		c.setResetOnClose(true)
 	}
 	c.conn.ResumeRead()
@@ -157,7 +168,7 @@ func (c *connection) OnAborted(*rewrite.Refusal) {
 }
 
 func (c *connection) OnRefused(refusal *rewrite.Refusal) {
-	c.request.closesConnection = !c.body.IsDone()
+	c.request.closesConnection = c.request.closesConnection || !c.body.IsDone()
 	c.writeRefusal(refusal, c.exchange.GetID())
 }
 

@@ -5,6 +5,7 @@ package http1server
 import (
 	"time"
 
+	"cirrus.example/cirrus/internal/router/dispatch"
 	"cirrus.example/cirrus/internal/router/httpserver"
 	"cirrus.example/cirrus/internal/router/linger"
 	"cirrus.example/cirrus/internal/router/rewrite"
@@ -62,6 +63,22 @@ func (s *Server) Drain() {
 	s.StartDrain(func(open *connection) {
 		if open.state == stateNew || open.state == stateIdle {
 			open.startIdleTimer()
+		}
+	})
+}
+
+// ReleasePins closes each connection that is pinned to a revision in expiring, once it has no open request.
+// It does not wait.
+func (s *Server) ReleasePins(expiring dispatch.ExpiringRevisions) {
+	s.VisitConnections(func(open *connection) {
+		switch {
+		case len(open.pins.ListExpiring(expiring)) == 0:
+		case open.exchange.IsActive():
+			open.request.closesConnection = true
+		case open.state == statePartialHead || open.state == stateIdle && open.conn.HasPendingInput():
+			// That request gets Connection: close, since its revision is superseded.
+		default:
+			open.closeGracefully(open.state == stateDiscardingBody)
 		}
 	})
 }

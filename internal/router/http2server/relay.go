@@ -3,6 +3,7 @@ package http2server
 import (
 	"bytes"
 
+	"cirrus.example/cirrus/internal/model/naming"
 	"cirrus.example/cirrus/internal/router/dispatch"
 	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/transport/http1"
@@ -61,6 +62,14 @@ func (r *relay) startExchange(dispatcher *dispatch.Dispatcher, request dispatch.
 	r.isGRPCRequest = rewrite.IsGRPCContentType(request.Head.GetValue(http1.FieldContentType)) && request.Head.AcceptsTrailers
 	r.exchange.Begin(dispatcher, request, r)
 	r.exchange.Start()
+}
+
+func (r *relay) resume(pinning dispatch.Pinning) {
+	if r.isRemote {
+		r.postToExchange(func() { r.exchange.Resume(pinning) })
+	} else if r.exchange.IsActive() {
+		r.exchange.Resume(pinning)
+	}
 }
 
 // writeBody is dispatch.Exchange.WriteBody. After it returns false, stream.resumeBody follows once.
@@ -135,6 +144,11 @@ func (r *relay) OnLeased() {
 	}
 	copied := r.exchange
 	r.postToStream(func() { r.stream.handleLease(&copied) })
+}
+
+// OnRerouted always posts, since other exchanges may start as a result.
+func (r *relay) OnRerouted(service string, missingRevision naming.Revision) {
+	r.postToStream(func() { r.stream.handleReroute(service, missingRevision) })
 }
 
 // OnWritable always posts, so that no write happens within the session's callback.

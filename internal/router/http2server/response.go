@@ -42,6 +42,7 @@ func (s *stream) sendHead(head *session.ResponseHead, shouldClose bool) {
 
 func (s *stream) endResponse(state responseState, trailers []byte) {
 	s.response = state
+	s.stopWaiting() // The body of a rerouted request can be rejected.
 	s.setBacklogSize(int64(s.responseData.Cap()))
 	if !s.isEndEarly {
 		s.responseTrailers = trailers

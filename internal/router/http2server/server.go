@@ -10,6 +10,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
+	"cirrus.example/cirrus/internal/router/dispatch"
 	"cirrus.example/cirrus/internal/router/httpserver"
 	"cirrus.example/cirrus/internal/router/linger"
 	"cirrus.example/cirrus/internal/router/rewrite"
@@ -119,3 +120,12 @@ func (s *Server) Serve(conn *reactor.Conn, peer rewrite.Peer) {
 
 // Drain sends GOAWAY on every connection, which closes after its last stream. It does not wait.
 func (s *Server) Drain() { s.StartDrain((*connection).announceGoAway) }
+
+// ReleasePins asks each client that is pinned to a revision in expiring to use a new connection. It does not wait.
+func (s *Server) ReleasePins(expiring dispatch.ExpiringRevisions) {
+	s.VisitConnections(func(open *connection) {
+		for _, service := range open.pins.ListExpiring(expiring) {
+			open.releasePin(service)
+		}
+	})
+}

@@ -67,6 +67,7 @@ type stream struct {
 	acceptsBody      bool // the exchange awaits more of the request body
 	isBodyForwarded  bool // the exchange has all of the request
 	isFirst          bool // its lease will pin its service
+	isRerouted       bool // it is in connection.waitingStreams, and its exchange waits for Resume
 	isHeadMethod     bool
 	isInSendQueue    bool
 	isWindowEnlarged bool

@@ -28,7 +28,7 @@ func (s *stream) decideToWait() bool {
 	switch {
 	case s.refusalCode != failure.None:
 		return false
-	case s.isThrottled():
+	case !s.isRerouted && s.isThrottled():
 		s.wasThrottled = true
 		return true
 	case s.wasThrottled:
@@ -68,28 +68,31 @@ func (s *stream) stopWaiting() {
 		c.worker.Dispatcher.GetBuffer().Release(s.route.Service, s.reservedSize)
 		c.waitingStreams, s.waitingHead = removeStream(c.waitingStreams, s), nil
 		c.updateBacklogTimer()
+	} else if s.isRerouted {
+		c.waitingStreams, s.isRerouted = removeStream(c.waitingStreams, s), false
 	}
 }
 
 // dispatchWaitingStreams must not run within a callback of an exchange.
 func (c *connection) dispatchWaitingStreams() {
 	for _, waiting := range slices.Clone(c.waitingStreams) {
-		if text := waiting.waitingHead; text != nil && !waiting.decideToWait() {
-			waiting.stopWaiting()
+		text := waiting.waitingHead
+		if text == nil && !waiting.isRerouted || waiting.decideToWait() {
+			continue
+		}
+		if waiting.stopWaiting(); text != nil {
 			waiting.startExchange(parseValidHead(text), text)
+		} else {
+			waiting.relay.resume(waiting.decidePinning())
 		}
 	}
 }
 
 func (s *stream) startExchange(head *http1.Request, text []byte) {
 	c := s.connection
-	if s.refusalCode == failure.None && s.needsPin() {
-		s.isFirst = true
-		c.pinningServices = append(c.pinningServices, s.route.Service)
-	}
 	request := dispatch.Request{
-		Head: head, Peer: &c.peer, Route: s.route, Revision: c.pins.Get(s.route), IsAwaited: s.isFirst, Refusal: s.refusalCode,
-		PinWaitDuration: max(0, c.worker.Loop.Now()-s.arrivalTime), PinWait: s.hostWait, ReceiveWindow: defaultWindow,
+		Head: head, Peer: &c.peer, Route: s.route, Pinning: s.decidePinning(),
+		PinWaitDuration: max(0, c.worker.Loop.Now()-s.arrivalTime), ReceiveWindow: defaultWindow,
 	}
 	s.acceptsBody = head.HasBody()
 	dispatcher := c.selectDispatcher(s.route.Service)

@@ -63,10 +63,15 @@ func (g *WorkerGroup[C]) AppendIdleConnections(idle []eviction.IdleConnection, l
 // StartDrain calls drainConnection for each connection, on its loop. It does not wait.
 func (g *WorkerGroup[C]) StartDrain(drainConnection func(C)) {
 	g.isDraining.Store(true)
+	g.VisitConnections(drainConnection)
+}
+
+// VisitConnections calls visit for each connection, on its loop. It does not wait.
+func (g *WorkerGroup[C]) VisitConnections(visit func(C)) {
 	for _, worker := range g.workers {
 		worker.Loop.Post(func() {
 			for connection := range worker.Connections {
-				drainConnection(connection)
+				visit(connection)
 			}
 		})
 	}

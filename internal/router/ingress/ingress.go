@@ -152,6 +152,13 @@ func (i *Ingress) Drain() {
 	i.http2Server.Drain()
 }
 
+// ReleasePins ends the connections that are pinned to a revision in expiring, without cutting a request.
+// It visits every connection, and does not wait. The caller must not modify expiring afterwards.
+func (i *Ingress) ReleasePins(expiring dispatch.ExpiringRevisions) {
+	i.http1Server.ReleasePins(expiring)
+	i.http2Server.ReleasePins(expiring)
+}
+
 func (i *Ingress) listen(ctx context.Context, listener net.Listener, isTLS bool) error {
 	if listener == nil {
 		return nil

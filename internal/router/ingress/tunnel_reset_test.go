@@ -65,3 +65,31 @@ func TestRouterCrashResetsOnlyAnUnfinishedTunnelWithoutCloseFrames(t *testing.T)
 		require.False(t, resetsOnClose(), "finished tunnel with protocol %s", protocol)
 	}
 }
+
+func TestAppsResponseSelectsTheKindOfTunnel(t *testing.T) {
+	f := routertest.Start(t, func(w http.ResponseWriter, r *http.Request) {
+		conn, buffered, _ := http.NewResponseController(w).Hijack()
+		defer conn.Close()
+		fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\nOffer: %s\r\n\r\n",
+			r.Header.Get("Choice"), r.Header.Get("Upgrade"))
+		_, _ = buffered.ReadByte()
+	})
+	for _, test := range []struct {
+		fields, expectedOffer, choice string
+		expectsReset                  bool
+	}{
+		{"websocket\r\nUpgrade: tcp", "websocket, tcp", "tcp", true},
+		{"websocket", "websocket", "tcp", true},
+		{"tcp, websocket", "tcp, websocket", "websocket", false},
+		{"H2C,, WebSocket/13\r\nUpgrade: h2c-like", "WebSocket/13, h2c-like", "WebSocket/13", false},
+	} {
+		client := f.SendRaw("GET / HTTP/1.1\r\nHost: app.localhost\r\nConnection: Upgrade\r\nUpgrade: " + test.fields +
+			"\r\nChoice: " + test.choice + "\r\n\r\n")
+		require.Equal(t, test.expectedOffer, client.ReadResponse().Header.Get("Offer"))
+		linger, err := unix.GetsockoptLinger(duplicatePeerSocket(t, client), unix.SOL_SOCKET, unix.SO_LINGER)
+		require.NoError(t, err)
+		require.Equal(t, test.expectsReset, linger.Onoff != 0, "offer %q, choice %q", test.fields, test.choice)
+		_, err = io.ReadAll(client.SendText("x").Reader)
+		require.NoError(t, err)
+	}
+}

@@ -69,20 +69,21 @@ type Request struct {
 
 // Submit sends, queues or refuses a request for serviceKey that reached the router at arrivalTime.
 func (s *Scheduler) Submit(request *Request, serviceKey string, handler Handler, arrivalTime time.Duration) {
-	s.addRequest(request, serviceKey, handler, arrivalTime)
+	s.Add(request, serviceKey, handler, arrivalTime)
 	request.dispatchOrQueue()
 }
 
-// InheritWaitTimeout precedes Submit for a request that has waited behind another, whose host reported waitTimeout.
+// InheritWaitTimeout precedes Submit or Restart for a request that has waited behind another, whose host reported waitTimeout.
 func (r *Request) InheritWaitTimeout(waitTimeout time.Duration) { r.inheritedTimeout = waitTimeout }
 
 // SubmitToHost is Submit with a given first host, whatever its window. It lets a simulation stand in for any stale routing table.
 func (s *Scheduler) SubmitToHost(request *Request, serviceKey string, handler Handler, host *routing.Host) {
-	s.addRequest(request, serviceKey, handler, s.environment.Now())
+	s.Add(request, serviceKey, handler, s.environment.Now())
 	request.sendAcquire(request.service.ensureWindow(host), false)
 }
 
-func (s *Scheduler) addRequest(request *Request, serviceKey string, handler Handler, arrivalTime time.Duration) {
+// Add is Submit for a request that is not sent before Restart.
+func (s *Scheduler) Add(request *Request, serviceKey string, handler Handler, arrivalTime time.Duration) {
 	s.sequenceNumber++
 	request.handler, request.sequenceNumber, request.arrivalTime = handler, s.sequenceNumber, arrivalTime
 	s.joinService(request, serviceKey)
@@ -100,9 +101,13 @@ func (s *Scheduler) joinService(request *Request, serviceKey string) {
 	request.service, joined.arrivalTime = joined, request.arrivalTime
 }
 
-// Restart follows a rejection after which the request has another revision. It keeps its deadline.
+// Pause follows a rejection. Nothing happens to the request, and its deadline does not apply, until Restart.
+func (r *Request) Pause() { r.detach() }
+
+// Restart sends a request that has another revision or service after a rejection. It keeps its deadline.
 func (r *Request) Restart() {
 	r.detach()
+	r.deadline = max(r.deadline, r.arrivalTime+r.inheritedTimeout)
 	r.dispatchOrQueue()
 }
 

@@ -3,7 +3,6 @@
 package rewrite
 
 import (
-	"bytes"
 	"net/http"
 	"strconv"
 
@@ -11,18 +10,29 @@ import (
 	"cirrus.example/cirrus/internal/transport/session"
 )
 
-// SelectFraming returns how the request's body reaches the app. An upgrade to
-// h2c is ignored: its tunnel would carry many requests under one lease.
+// SelectFraming returns how the request's body reaches the app.
 func SelectFraming(request *http1.Request) session.BodyFraming {
 	switch {
 	case request.Chunked:
 		return session.BodyChunked
 	case request.ContentLength > 0:
 		return session.BodySized
-	case request.Upgrade != nil && !bytes.Contains(bytes.ToLower(request.Upgrade), []byte("h2c")):
+	case request.HasUpgradeOption && len(appendUpgradeOffer(nil, request)) > 0:
 		return session.BodyUpgrade
 	}
 	return session.BodyNone
+}
+
+// appendUpgradeOffer appends the list of protocols that the app may switch to. It omits
+// h2c, whose tunnel would carry many requests under one lease.
+func appendUpgradeOffer(output []byte, request *http1.Request) []byte {
+	separator := ""
+	for protocol, text := range request.IterateUpgradeProtocols() {
+		if protocol != http1.UpgradeH2C {
+			output, separator = append(append(output, separator...), text...), ", "
+		}
+	}
+	return output
 }
 
 // AppendAppHead appends the head that the app receives for request.
@@ -61,7 +71,7 @@ func isCopied(field *http1.Field, request *http1.Request, peer *Peer) bool {
 func appendHopByHopFields(output []byte, request *http1.Request) []byte {
 	switch SelectFraming(request) {
 	case session.BodyUpgrade:
-		return http1.AppendField(append(output, "Connection: Upgrade\r\n"...), "Upgrade", request.Upgrade)
+		return append(appendUpgradeOffer(append(output, "Connection: Upgrade\r\nUpgrade: "...), request), "\r\n"...)
 	case session.BodyChunked:
 		output = append(output, "Transfer-Encoding: chunked\r\n"...)
 	}

@@ -32,8 +32,8 @@ type Head struct {
 	// Close reports that the sender will not reuse the connection: it sent
 	// Connection: close, or uses HTTP/1.0 without Connection: keep-alive.
 	Close bool
-	// Upgrade is the value of the Upgrade field if Connection lists "upgrade", else nil.
-	Upgrade []byte
+	// HasUpgradeOption reports that Connection lists "upgrade" in HTTP/1.1. An Upgrade field has no effect without it.
+	HasUpgradeOption bool
 }
 
 // GetValue returns the value of the first field of the given kind, or nil.
@@ -153,7 +153,7 @@ func (h *Head) interpretFraming() error {
 }
 
 func (h *Head) interpretConnection() error {
-	h.Close, h.Upgrade = false, nil
+	h.Close, h.HasUpgradeOption = false, false
 	keepAlive, optionCount := h.MinorVersion > 0, 0
 	for index := range h.Fields {
 		if h.Fields[index].Kind != FieldConnection {
@@ -169,9 +169,7 @@ func (h *Head) interpretConnection() error {
 			case EqualFold(option, "keep-alive"):
 				keepAlive = true
 			case EqualFold(option, "upgrade"):
-				if protocols := h.GetValue(FieldUpgrade); len(protocols) > 0 && h.MinorVersion > 0 {
-					h.Upgrade = protocols
-				}
+				h.HasUpgradeOption = h.MinorVersion > 0
 			default:
 				h.markHopByHop(option)
 			}

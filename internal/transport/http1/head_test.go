@@ -86,7 +86,7 @@ func TestRequestParseInterpretsConnectionOptions(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "b:1", string(request.Host))
 	require.Equal(t, "GET /?q HTTP/1.1\r\n", string(AppendRequestLine(nil, request.Method, request.Target)))
-	require.Equal(t, "websocket", string(request.Upgrade))
+	require.True(t, request.HasUpgradeOption && request.HasOnlyUpgradeProtocol(UpgradeWebSocket))
 	require.True(t, request.Close)
 	require.True(t, request.AcceptsTrailers)
 	require.Equal(t, FieldHost, request.Fields[0].Kind)
