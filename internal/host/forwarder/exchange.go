@@ -8,6 +8,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/transport/http1"
 	"cirrus.example/cirrus/internal/transport/reactor"
 	"cirrus.example/cirrus/internal/transport/session"
 )
@@ -189,7 +190,7 @@ func (e *exchange) startRelay(head *session.RequestHead) {
 	var err error
 	pool := e.router.getPool(e.endpoint)
 	// Some clients offer TLS (RFC 2817) with ordinary requests. A server may ignore the offer, and h2cConn.sendHead drops its fields.
-	if head.Framing == session.BodyUpgrade && e.endpoint.protocol == ProtocolH2C && bytes.Contains(head.Text, []byte("\r\nUpgrade: TLS/")) {
+	if head.Framing == session.BodyUpgrade && e.endpoint.protocol == ProtocolH2C && offersOnlyTLS(head) {
 		head.Framing = session.BodyNone
 	}
 	// HTTP/2 has no Upgrade. Servers that offer WebSockets beside h2c accept HTTP/1.1 on the same port.
@@ -327,4 +328,10 @@ func (e *exchange) forwardHead(head *session.ResponseHead) error {
 	e.sendDeferredLeased()
 	e.stream.WriteHead(head)
 	return nil
+}
+
+func offersOnlyTLS(head *session.RequestHead) bool {
+	var request http1.Request
+	_, err := request.Parse(head.Text)
+	return err == nil && request.HasOnlyUpgradeProtocol(http1.UpgradeTLS)
 }

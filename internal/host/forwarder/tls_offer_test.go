@@ -12,9 +12,9 @@ func TestTLSOfferReachesAnH2CAppInHTTP2(t *testing.T) {
 	f.serveBothProtocols(nil, func(writer http.ResponseWriter, request *http.Request) {
 		_, _ = io.WriteString(writer, request.Proto+request.Header.Get("Upgrade"))
 	})
-	head := upgradeHead
-	head.Text = bytes.Replace(head.Text, []byte("websocket"), []byte("TLS/1.2"), 1)
-	for range 2 {
+	for _, offer := range []string{"TLS/1.2", "tls/1.2", "TLS", "TLS/1.2, tls/1.1"} {
+		head := upgradeHead
+		head.Text = bytes.Replace(head.Text, []byte("websocket"), []byte(offer), 1)
 		f.performCall(head).requireComplete(t, "HTTP/2.0")
 	}
 }

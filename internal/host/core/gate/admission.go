@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/model/retention"
 	"cirrus.example/cirrus/internal/transport/session"
 )
 
@@ -227,7 +228,11 @@ func (g *Gate) rejectLease(lease *lease, code failure.Code, now time.Duration) D
 		// never reused, so any host can tell. A revision above all of Record.Revisions has yet to arrive here.
 		mayUnpin := !lease.isPreview && service.chooseRevision(0) != nil
 		if mayUnpin && slices.ContainsFunc(service.Record.Revisions, func(r Revision) bool { return r.Number > lease.requestedRevision }) {
-			return g.finishRejection(lease, failure.Unavailable, session.RetryUnpinned, now)
+			retry := session.RetryUnpinned
+			if lease.requestedRevision != 0 && len(service.Record.Revisions) >= retention.RevisionCount {
+				retry = session.RetryNever // The revision was pruned, and the router has missed the notice to close the connection.
+			}
+			return g.finishRejection(lease, failure.Unavailable, retry, now)
 		}
 		if mayUnpin || !service.Observer.IsAuthoritative() {
 			code = failure.Unavailable

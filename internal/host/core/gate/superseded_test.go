@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/model/retention"
 	"cirrus.example/cirrus/internal/transport/session"
 )
 
@@ -18,4 +20,14 @@ func TestRejectsSupersededAppliesOnlyToARevisionWithoutTraffic(t *testing.T) {
 	decision := f.Acquire(f.service, request, f.now)
 	require.Equal(t, Rejected, decision.Status)
 	require.Equal(t, session.RetryUnpinned, decision.Retry)
+}
+
+func TestConnectionOfAPrunedRevisionReachesNoOtherRevision(t *testing.T) {
+	f := newFixture(t, 1, 1)
+	weights := make([]uint16, retention.RevisionCount)
+	weights[len(weights)-1] = 100
+	f.setWeights(2, weights...)
+	decision := f.Acquire(f.service, Request{Acquire: session.Acquire{Revision: 1}}, f.now)
+	require.Equal(t, failure.Unavailable, decision.Code)
+	require.Equal(t, session.RetryNever, decision.Retry)
 }
