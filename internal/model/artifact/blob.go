@@ -1,5 +1,5 @@
-// Package artifact defines the stored form of an app's directory: a manifest
-// and the content-addressed blobs that it lists.
+// Package artifact defines the stored form of an app's directory, of a Layer and of
+// an Image: a manifest and the content-addressed blobs that it lists.
 //
 // The blobs, concatenated, are the contents of the regular files in manifest
 // order. Small files share a blob, so that 20,000 files cost about a hundred

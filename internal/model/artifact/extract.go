@@ -117,10 +117,7 @@ func (e *extraction) loadBlob(ctx context.Context, fetch FetchFunc, index int) (
 // setModificationTimes returns the paths whose time it has set. Directories get the
 // time of the newest file, so that a restored process sees equal times on all hosts.
 func (e *extraction) setModificationTimes(ctx context.Context) ([]string, error) {
-	var newestTime int64
-	for _, entry := range e.Entries {
-		newestTime = max(newestTime, entry.ModTime)
-	}
+	newestTime := e.findNewestTime()
 	paths, modTimes := []string{e.directory}, []int64{newestTime}
 	for index, entry := range e.Entries {
 		if entry.Type == TypeDirectory {
@@ -134,6 +131,13 @@ func (e *extraction) setModificationTimes(ctx context.Context) ([]string, error)
 		modTime := time.Unix(0, modTimes[index])
 		return os.Chtimes(paths[index], modTime, modTime)
 	})
+}
+
+func (m *Manifest) findNewestTime() (newestTime int64) {
+	for _, entry := range m.Entries {
+		newestTime = max(newestTime, entry.ModTime)
+	}
+	return newestTime
 }
 
 // createEmptyEntry creates entry unless it is a file with content, which writeSegment creates.

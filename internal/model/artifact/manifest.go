@@ -76,16 +76,20 @@ func FetchManifest(ctx context.Context, fetch FetchFunc, digest string) (*Manife
 	return ParseManifest(content)
 }
 
-// ParseManifest decodes and validates an untrusted manifest.
+// ParseManifest returns the Description.Manifest of an untrusted artifact of any kind.
 func ParseManifest(content []byte) (*Manifest, error) {
+	description, err := Parse(content)
+	return description.Manifest, err
+}
+
+func parseDirectoryManifest(content []byte) (*Manifest, error) {
 	var decoded struct {
 		Version int       `json:"version"`
 		Entries entryList `json:"entries"`
 		Blobs   blobList  `json:"blobs"`
 	}
-	if err := json.Unmarshal(content, &decoded); err != nil {
-		// The error for a number quotes all of its digits.
-		return nil, fmt.Errorf("parse artifact manifest: %.500s", err.Error())
+	if err := unmarshalManifest(content, &decoded); err != nil {
+		return nil, err
 	}
 	manifest := Manifest{Version: decoded.Version, Entries: decoded.Entries, Blobs: decoded.Blobs}
 	if err := manifest.validate(); err != nil {
@@ -94,11 +98,23 @@ func ParseManifest(content []byte) (*Manifest, error) {
 	return &manifest, nil
 }
 
+func unmarshalManifest(content []byte, target any) error {
+	if err := json.Unmarshal(content, target); err != nil {
+		// The error for a number quotes all of its digits.
+		return fmt.Errorf("parse artifact manifest: %.500s", err.Error())
+	}
+	return nil
+}
+
 func (m *Manifest) encode() ([]byte, error) {
 	if err := m.validate(); err != nil {
 		return nil, err
 	}
-	content, err := json.Marshal(m)
+	return marshalManifest(m)
+}
+
+func marshalManifest(manifest any) ([]byte, error) {
+	content, err := json.Marshal(manifest)
 	if err := cmp.Or(err, checkListSize(len(content))); err != nil {
 		return nil, err
 	}

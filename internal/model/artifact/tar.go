@@ -2,7 +2,6 @@ package artifact
 
 import (
 	"archive/tar"
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -22,8 +21,7 @@ type tarImporter struct {
 	// listSize is the encoded size of the entries that are kept in manifest or excludedPaths.
 	listSize  int
 	totalSize int64
-	pending   bytes.Buffer
-	putBlob   func(digest string, data []byte) error
+	content   blobWriter
 }
 
 // ImportTar converts a tar archive, plain or gzipped, and returns the artifact's digest.
@@ -31,8 +29,9 @@ type tarImporter struct {
 func ImportTar(input io.Reader, exclude ExcludeFunc, putBlob func(digest string, data []byte) error) (string, error) {
 	importer := &tarImporter{
 		manifest: Manifest{Version: manifestVersion}, directories: map[string]bool{".": true},
-		exclude: exclude, excludedPaths: map[string]bool{}, putBlob: putBlob,
+		exclude: exclude, excludedPaths: map[string]bool{},
 	}
+	importer.content.putBlob = func(digest string, content []byte) error { return putBlob(digest, EncodeBlob(content)) }
 	if err := importer.readArchive(input); err != nil {
 		return "", fmt.Errorf("read the tar archive: %w", err)
 	}
@@ -48,6 +47,7 @@ func (t *tarImporter) encodeManifest() (digest string, data []byte, err error) {
 		largeBlobMutex.Lock()
 		defer largeBlobMutex.Unlock()
 	}
+	t.manifest.Blobs = t.content.blobs
 	content, err := t.manifest.encode()
 	return ComputeDigest(content), EncodeBlob(content), err
 }
@@ -64,7 +64,7 @@ func (t *tarImporter) readArchive(input io.Reader) error {
 			if err := stream.verifyChecksum(); err != nil {
 				return err
 			}
-			return t.flushBlob()
+			return t.content.flushBlob()
 		}
 		if err == nil {
 			err = t.addMember(header, archive)
@@ -95,7 +95,7 @@ func (t *tarImporter) addMember(header *tar.Header, content io.Reader) error {
 	if isIncluded, err := t.addEntry(entry); err != nil || !isIncluded {
 		return err
 	}
-	return t.addContent(entry, content)
+	return t.content.addFile(entry, content)
 }
 
 // addEntry also adds the parent directories that the archive does not list.
@@ -131,34 +131,4 @@ func (t *tarImporter) addEntry(entry Entry) (isIncluded bool, err error) {
 	t.manifest.Entries = append(t.manifest.Entries, entry)
 	t.totalSize += entry.Size
 	return true, checkLimits(len(t.manifest.Entries), t.totalSize)
-}
-
-func (t *tarImporter) addContent(entry Entry, content io.Reader) error {
-	if hasBoundaryBefore(entry, int64(t.pending.Len())) {
-		if err := t.flushBlob(); err != nil {
-			return err
-		}
-	}
-	for remaining := entry.Size; ; {
-		length := min(remaining, maxChunkSize)
-		if _, err := io.CopyN(&t.pending, content, length); err != nil {
-			return err
-		}
-		if remaining -= length; remaining == 0 && !hasBoundaryAfter(entry) {
-			return nil
-		}
-		if err := t.flushBlob(); err != nil || remaining == 0 {
-			return err
-		}
-	}
-}
-
-func (t *tarImporter) flushBlob() error {
-	if t.pending.Len() == 0 {
-		return nil
-	}
-	defer t.pending.Reset()
-	blob := Blob{Digest: ComputeDigest(t.pending.Bytes()), Size: int64(t.pending.Len())}
-	t.manifest.Blobs = append(t.manifest.Blobs, blob)
-	return t.putBlob(blob.Digest, EncodeBlob(t.pending.Bytes()))
 }

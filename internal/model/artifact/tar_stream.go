@@ -64,7 +64,11 @@ func (s *tarStream) verifyChecksum() error {
 	if s.decompressor == nil {
 		return nil
 	}
-	count, err := io.Copy(io.Discard, io.LimitReader(s.decompressor, maxPaddingSize+1))
+	return discardPadding(s.decompressor)
+}
+
+func discardPadding(input io.Reader) error {
+	count, err := io.Copy(io.Discard, io.LimitReader(input, maxPaddingSize+1))
 	if count > maxPaddingSize {
 		return fmt.Errorf("more than %d MiB follow the end marker", maxPaddingSize>>20)
 	}

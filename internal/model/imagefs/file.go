@@ -59,7 +59,7 @@ type Extent struct {
 // and has no symbolic link before its last element. An error wraps fs.ErrNotExist only if the tree has no such name.
 type Reader interface {
 	Lstat(tree, name string) (File, error)
-	// ReadDir returns the entries in the order of their names.
+	// ReadDir returns the entries in the order of their names, without Content.Extents.
 	ReadDir(tree, name string) ([]File, error)
 	// ReadAt fills all of buffer, which does not reach beyond the end of the file.
 	ReadAt(content Content, buffer []byte, offset int64) error
