@@ -34,7 +34,7 @@ type Evidence struct {
 	// Sessions are the connections of instances to the broker.
 	Sessions []observe.Session
 	// RemainingResources describes the sockets, images, FUSE files and orphaned processes that exist
-	// up to ReleaseTimeout after RemainingLeases is counted. Services that can be suspended have been deleted since.
+	// at the deadline of RemainingLeases, or later if that is not empty. Services that can be suspended have been deleted since.
 	RemainingResources []string
 	// ClockSkew bounds the difference between any two machines' clocks.
 	ClockSkew time.Duration

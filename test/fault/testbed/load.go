@@ -143,7 +143,8 @@ func (c *Cluster) Finish() *promise.Report {
 	pollUntil(deadline, func() bool { return len(c.SampleInstances())+len(c.countLeases()) == 0 })
 	c.SampleInstances()
 	evidence := promise.Evidence{Groups: c.options.Workload.Groups, Records: c.records, Changes: c.Changes, RemainingLeases: c.countLeases()}
-	if time.Now().After(deadline) { // An instance or lease is overdue already. The stops below can show further violations.
+	// A remaining lease is a violation, so no run that passes gets this time. The stops below can show further ones.
+	if len(evidence.RemainingLeases) > 0 {
 		deadline = time.Now().Add(promise.ReleaseTimeout)
 	}
 	c.deleteBrokerServices()
