@@ -18,7 +18,7 @@ import (
 func TestStreamsOutliveIdleTimeoutsAndDeploys(t *testing.T) {
 	t.Parallel()
 	const idleTimeout = 10 * time.Millisecond
-	cluster := harness.StartCluster(t, harness.Options{})
+	cluster := harness.StartCluster(t, harness.Options{IsInShortTier: true})
 	firstRevision := cluster.DeployTestApp(t, "chat", "--idle-timeout", idleTimeout.String(), "--env", "VERSION=0")
 	socket, err := harness.OpenWebSocket(t.Context(), cluster.NewHTTPClient("router-0"), "chat", "socket")
 	require.NoError(t, err)

@@ -15,7 +15,7 @@ const nobodyUserID = 65534
 
 func TestWakeRestoresBootStateWithoutBooting(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{})
+	cluster := harness.StartCluster(t, harness.Options{IsInShortTier: true})
 	for service, app := range map[string]struct {
 		directory string
 		command   []string

@@ -75,7 +75,7 @@ func upgradeNodes(t *testing.T, cluster *testbed.Cluster, machines []*testbed.Ma
 func startPreviousRelease(t *testing.T) *testbed.Cluster {
 	testbed.SkipWithoutRoot(t)
 	testbed.SkipWithoutClusterCPUs(t)
-	released := harness.BuildRelease(t, harness.SecondRelease)
+	released := harness.BuildRelease(t, harness.ThirdRelease)
 	t.Parallel() // The build precedes this call, because the compiler would starve running clusters.
 	return startCluster(t, testbed.Options{HostCount: 5, Workload: loadUpgradeWorkload(t), BuildExecutable: func() string { return released }})
 }
@@ -88,7 +88,7 @@ func runUpgrade(t *testing.T, upgradeCluster func(*testbed.Cluster)) {
 	for _, host := range cluster.Hosts {
 		classes := listSnapshotClasses(t, []*testbed.Machine{host})
 		require.Len(t, classes, 1, "%s must hold snapshots of exactly one class", host.Name)
-		require.NotContains(t, releasedClasses, classes[0], "the snapshots of the release are unsafe, and must be rebuilt")
+		require.NotContains(t, releasedClasses, classes[0], "the snapshots of the release have another format, and must be rebuilt")
 	}
 
 	records := cluster.RequirePromises()

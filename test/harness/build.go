@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 
@@ -58,13 +59,31 @@ func BuildProgram(t testing.TB, packagePath string) string {
 const (
 	FirstRelease  = "eb3fcdb"
 	SecondRelease = "2161006"
+	ThirdRelease  = "298e2f1f"
 )
+
+func hasCommit(commit string) bool {
+	return exec.Command("git", "-C", GetRepositoryPath("."), "cat-file", "-e", commit).Run() == nil
+}
+
+// DownloadModules lets BuildProgram and BuildRelease work without a network.
+func DownloadModules() error {
+	const script = `set -e; directory=$(mktemp -d); trap 'rm -r "$directory"' EXIT
+		go mod download
+		for commit; do git archive "$commit" go.mod go.sum | tar -x -C "$directory"; go -C "$directory" mod download; done`
+	commits := slices.DeleteFunc([]string{FirstRelease, SecondRelease, ThirdRelease}, func(commit string) bool { return !hasCommit(commit) })
+	command := exec.Command("sh", append([]string{"-c", script, "sh"}, commits...)...)
+	command.Dir = GetRepositoryPath(".")
+	_, err := CaptureOutput(command)
+	return err
+}
 
 // BuildRelease is BuildProgram for cmd/cirrus at commit. It skips the test in a checkout without that history.
 func BuildRelease(t testing.TB, commit string) string {
 	t.Helper()
-	if err := exec.Command("git", "-C", GetRepositoryPath("."), "cat-file", "-e", commit).Run(); err != nil {
-		t.Skipf("this checkout lacks commit %s: %v", commit, err)
+	SkipInShortTier(t)
+	if !hasCommit(commit) {
+		t.Skipf("this checkout lacks commit %s", commit)
 	}
 	return buildOnce(t, commit+"/cirrus", func(executable string) *exec.Cmd {
 		const script = `mkdir -p "$2" && git archive "$1" | tar -x -C "$2" && go build -C "$2" -trimpath -ldflags=-w -o "$0" ./cmd/cirrus`

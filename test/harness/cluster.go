@@ -38,6 +38,16 @@ type Options struct {
 	UserID uint32
 	// Executable, if set, runs the cluster in place of a build of the checkout.
 	Executable string
+	// IsInShortTier starts the cluster also with -short, which otherwise skips the test.
+	IsInShortTier bool
+}
+
+// SkipInShortTier skips a slow test with -short.
+func SkipInShortTier(t testing.TB) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("not in the -short tier")
+	}
 }
 
 // Cluster is a running cirrus dev. It stops when the test ends.
@@ -55,6 +65,9 @@ type Cluster struct {
 // StartCluster runs cirrus dev and returns when it accepts deploys.
 func StartCluster(t testing.TB, options Options) *Cluster {
 	t.Helper()
+	if !options.IsInShortTier {
+		SkipInShortTier(t)
+	}
 	directory, err := os.MkdirTemp("", "cirrus-test-")
 	require.NoError(t, err)
 	if options.UserID != 0 {

@@ -7,6 +7,7 @@ package testbed
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"net"
 	"os"
@@ -29,8 +30,9 @@ var isInPrivateNamespace bool
 // Main runs the tests in new network and mount namespaces. Call it from TestMain.
 func Main(m *testing.M) {
 	var err error
+	flag.Parse()
 	switch {
-	case !sandbox.IsPrivileged():
+	case !sandbox.IsPrivileged() || testing.Short():
 		m.Run() // Start skips each test.
 	case os.Getenv(childVariable) == "":
 		err = runChild()
@@ -47,6 +49,7 @@ func Main(m *testing.M) {
 
 // SkipWithoutRoot must precede any build, for which Main then has no directory.
 func SkipWithoutRoot(t *testing.T) {
+	harness.SkipInShortTier(t)
 	if !isInPrivateNamespace {
 		t.Skip("the fault suite needs root, for network namespaces and loop devices")
 	}
@@ -59,7 +62,7 @@ func runChild() error {
 	command.Env = append(os.Environ(), childVariable+"=1", "NO_PROXY=*")
 	command.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
 	// The child builds programs, but cannot download their modules.
-	if _, err := harness.CaptureOutput(exec.Command("go", "list", "-deps", harness.GetRepositoryPath("cmd/cirrus"))); err != nil {
+	if err := harness.DownloadModules(); err != nil {
 		return err
 	}
 	defer removeAbandonedCgroups()
