@@ -7,6 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+	"cirrus.example/cirrus/internal/driver/snapshot/restore"
 	"cirrus.example/cirrus/internal/driver/snapshot/tracee"
 )
 
@@ -21,12 +23,12 @@ func (s *saver) saveClocks(p *process) error {
 	if p.PID != image.RootPID {
 		return nil
 	}
-	var monotonic, boottime unix.Timespec
+	offsets, err := procfs.ReadTimeOffsets(p.hostPID)
+	if err != nil {
+		return err
+	}
+	s.state.Clocks, err = restore.ReadClocks(offsets)
 	s.clocksReadAt = time.Now()
-	err := errors.Join(
-		p.queryKernel(p.threads[0], &monotonic, unix.SYS_CLOCK_GETTIME, unix.CLOCK_MONOTONIC, outputAddress),
-		p.queryKernel(p.threads[0], &boottime, unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, outputAddress))
-	s.state.Clocks = image.Clocks{Monotonic: monotonic.Nano(), Boottime: boottime.Nano(), Realtime: s.clocksReadAt.UnixNano()}
 	return err
 }
 
