@@ -47,6 +47,7 @@ type Config struct {
 // Client calls the API. It is safe for concurrent use.
 type Client struct {
 	cirrusv1connect.CirrusServiceClient
+	cirrusv1connect.MetricsServiceClient
 	cirrusv1connect.AdminServiceClient
 	// OnRetry, if set before the first call, receives each distinct error after which Retry repeats a call.
 	OnRetry func(error)
@@ -79,9 +80,10 @@ func New(config Config) (*Client, error) {
 	transport.setDiscoveredURLs(config.DiscoveredURLs)
 	const baseURL = "http://controller" // failoverTransport replaces the scheme and host.
 	return &Client{
-		CirrusServiceClient: cirrusv1connect.NewCirrusServiceClient(transport, baseURL),
-		AdminServiceClient:  cirrusv1connect.NewAdminServiceClient(transport, baseURL),
-		transport:           transport,
+		CirrusServiceClient:  cirrusv1connect.NewCirrusServiceClient(transport, baseURL),
+		MetricsServiceClient: cirrusv1connect.NewMetricsServiceClient(transport, baseURL),
+		AdminServiceClient:   cirrusv1connect.NewAdminServiceClient(transport, baseURL),
+		transport:            transport,
 	}, nil
 }
 

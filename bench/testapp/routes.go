@@ -20,6 +20,7 @@ func (a *app) buildRoutes() http.Handler {
 	mux.HandleFunc("/{$}", serveWork)
 	mux.HandleFunc("/work", serveWork)
 	mux.HandleFunc("/info", a.serveInfo)
+	mux.HandleFunc("/status", serveStatus)
 	mux.HandleFunc("/echo", serveEcho)
 	mux.HandleFunc("/events", serveEvents)
 	mux.HandleFunc("/websocket", serveWebSocket)
@@ -70,6 +71,13 @@ func serveWork(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "text/plain")
 	w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
 	_, _ = payload.NewBody(id, size).WriteTo(w)
+}
+
+// serveStatus answers with the status in RESPONSE_STATUS, or with 200.
+func serveStatus(w http.ResponseWriter, _ *http.Request) {
+	if status, err := strconv.Atoi(os.Getenv("RESPONSE_STATUS")); err == nil {
+		w.WriteHeader(status)
+	}
 }
 
 func (a *app) serveInfo(w http.ResponseWriter, r *http.Request) {

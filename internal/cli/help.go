@@ -14,7 +14,7 @@ var helpSections = []struct {
 	commandNames []string
 }{
 	{"Deploy services:", []string{"deploy", "update", "restart", "traffic", "rollback", "preview", "delete", "domain"}},
-	{"Inspect services:", []string{"services", "status", "revisions", "leases", "logs", "usage", "domains"}},
+	{"Inspect services:", []string{"services", "status", "revisions", "metrics", "leases", "logs", "usage", "domains"}},
 	{"Administer a cluster:", []string{"nodes", "node", "projects", "project", "tokens", "token", "backup"}},
 	{"Run nodes:", []string{"dev", "init", "join", "controller", "router", "host", "restore", "recover"}},
 }

@@ -23,9 +23,13 @@ func newLeasesCommand() *cobra.Command {
 		if len(result.GetLeases()) == 0 && len(result.GetUnreachableHosts()) == 0 {
 			call.printProgress("no open leases; an instance that is still up is released after its idle timeout")
 		}
-		rows := []row{{"LEASE", "AGE", "REVISION", "INSTANCE", "HOST", "ROUTER", "DEADLINE"}}
+		rows := []row{{"LEASE", "AGE", "REVISION", "INSTANCE", "HOST", "ROUTER", "DEADLINE", "CLIENT", "METHOD", "PATH"}}
 		for _, lease := range result.GetLeases() {
-			rows = append(rows, row{lease.GetId(), formatAge(lease.GetStartTime()), cmp.Or(lease.GetRevision(), "-"), cmp.Or(lease.GetInstance(), "waiting"), lease.GetHost(), lease.GetOwner(), formatTime(lease.GetDeadline())})
+			rows = append(rows, row{
+				lease.GetId(), formatAge(lease.GetStartTime()), cmp.Or(lease.GetRevision(), "-"), cmp.Or(lease.GetInstance(), "waiting"),
+				lease.GetHost(), lease.GetOwner(), formatTime(lease.GetDeadline()),
+				cmp.Or(lease.GetClient(), "-"), cmp.Or(lease.GetMethod(), "-"), cmp.Or(lease.GetPath(), "-"),
+			})
 		}
 		return call.printTable(result, rows...)
 	})

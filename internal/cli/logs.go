@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,10 +18,11 @@ func init() {
 
 func newLogsCommand() *cobra.Command {
 	var follow bool
-	var tail int32
-	command := newServiceCommand("logs NAME", "Print the output of a service's instances, without waking it", cobra.ExactArgs(1), func(ctx context.Context, call *invocation) error {
-		request := &cirrusv1.GetLogsRequest{Project: call.project, Service: call.arguments[0], Tail: tail}
-		if !follow && tail == 0 {
+	var since sinceFlag
+	request := &cirrusv1.GetLogsRequest{}
+	command := newServiceCommand("logs NAME", "Print the output or the requests of a service, without waking it", cobra.ExactArgs(1), func(ctx context.Context, call *invocation) error {
+		request.Project, request.Service, request.Since = call.project, call.arguments[0], since.timestamp
+		if !follow && request.Tail == 0 {
 			return errors.New("--tail 0 prints nothing without --follow")
 		}
 		if !follow {
@@ -33,7 +35,11 @@ func newLogsCommand() *cobra.Command {
 		return followLogs(ctx, call, request)
 	})
 	command.Flags().BoolVarP(&follow, "follow", "f", false, "keep printing new lines")
-	command.Flags().Int32Var(&tail, "tail", 1000, "number of most recent lines to start with, at most 10000")
+	command.Flags().Int32Var(&request.Tail, "tail", 1000, "number of most recent matching lines to start with, at most 10000")
+	command.Flags().BoolVar(&request.Requests, "requests", false, "print a line for each request, in place of the app's output")
+	command.Flags().Var(&since, "since", "print only later lines: "+sinceUsage)
+	command.Flags().StringVar(&request.Revision, "revision", "", "print only the lines of this revision")
+	command.Flags().StringVar(&request.Contains, "contains", "", "print only the lines with this `text`, in upper or lower case")
 	return command
 }
 
@@ -44,7 +50,8 @@ func (p printer) printLogs(batch *cirrusv1.GetLogsResponse) error {
 	p.stdout = buffer
 	for _, entry := range batch.GetEntries() {
 		if !p.useJSON {
-			fmt.Fprintln(buffer, entry.GetTime().AsTime().Local().Format("2006-01-02 15:04:05.000"), entry.GetRevision(), entry.GetInstance(), escapeControlCharacters(entry.GetText(), "\t"))
+			timeText := cmp.Or(entry.GetRequest().GetStartTime(), entry.GetTime()).AsTime().Local().Format("2006-01-02 15:04:05.000")
+			fmt.Fprintln(buffer, timeText, cmp.Or(entry.GetRevision(), "-"), entry.GetInstance(), escapeControlCharacters(entry.GetText(), "\t"))
 		} else if err := p.printTable(entry); err != nil {
 			return err
 		}

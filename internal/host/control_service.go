@@ -126,7 +126,14 @@ func (s *controlService) ApplyRecord(ctx context.Context, request *connect.Reque
 }
 
 func (s *controlService) ListLeases(_ context.Context, request *connect.Request[hostv1.ListLeasesRequest]) (*connect.Response[hostv1.ListLeasesResponse], error) {
-	return connect.NewResponse(s.shell.ListLeases(request.Msg.ServiceKey, cmp.Or(int(request.Msg.Limit), defaultLeaseLimit))), nil
+	response := s.shell.ListLeases(request.Msg.ServiceKey, cmp.Or(int(request.Msg.Limit), defaultLeaseLimit))
+	if len(response.Leases) > 0 {
+		heads := s.forwarder.ListHeads(request.Msg.ServiceKey)
+		for _, lease := range response.Leases {
+			lease.Head = string(heads[lease.Id])
+		}
+	}
+	return connect.NewResponse(response), nil
 }
 
 func (s *controlService) ListInstances(_ context.Context, request *connect.Request[hostv1.ListInstancesRequest]) (*connect.Response[hostv1.ListInstancesResponse], error) {
@@ -134,7 +141,17 @@ func (s *controlService) ListInstances(_ context.Context, request *connect.Reque
 }
 
 func (s *controlService) ReadLogs(ctx context.Context, request *connect.Request[hostv1.ReadLogsRequest], stream *connect.ServerStream[hostv1.ReadLogsResponse]) error {
-	entries, follower, err := s.logs.Read(naming.FormatIdentity(request.Msg.ServiceKey, request.Msg.ServiceId))
+	return sendLog(ctx, s.logs.Read, request, stream)
+}
+
+func (s *controlService) ReadRequestLog(ctx context.Context, request *connect.Request[hostv1.ReadLogsRequest], stream *connect.ServerStream[hostv1.ReadLogsResponse]) error {
+	return sendLog(ctx, s.telemetry.ReadRequestLog, request, stream)
+}
+
+func sendLog(ctx context.Context, readLog func(naming.ServiceIdentity) ([]logs.Entry, *logs.Follower, error),
+	request *connect.Request[hostv1.ReadLogsRequest], stream *connect.ServerStream[hostv1.ReadLogsResponse],
+) error {
+	entries, follower, err := readLog(naming.FormatIdentity(request.Msg.ServiceKey, request.Msg.ServiceId))
 	if err != nil {
 		return err
 	}

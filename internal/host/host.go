@@ -21,6 +21,7 @@ import (
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/api/cluster/v1/clusterv1connect"
 	"cirrus.example/cirrus/api/host/v1/hostv1connect"
+	"cirrus.example/cirrus/api/telemetry/v1/telemetryv1connect"
 	clusterclient "cirrus.example/cirrus/internal/cluster/client"
 	"cirrus.example/cirrus/internal/cluster/health"
 	"cirrus.example/cirrus/internal/cluster/node"
@@ -39,6 +40,7 @@ import (
 	"cirrus.example/cirrus/internal/host/provision"
 	"cirrus.example/cirrus/internal/host/snapshots"
 	"cirrus.example/cirrus/internal/host/suspension"
+	"cirrus.example/cirrus/internal/host/telemetry"
 	"cirrus.example/cirrus/internal/host/usage"
 	"cirrus.example/cirrus/internal/membership/agent"
 	"cirrus.example/cirrus/internal/transport/session"
@@ -62,6 +64,7 @@ type host struct {
 	catalog     *catalog.Catalog
 	diskHealth  *health.Monitor
 	logs        *logs.Store
+	telemetry   *telemetry.Store
 	snapshots   *snapshots.Store
 	provisioner *provision.Provisioner
 	network     *peers.Network
@@ -140,6 +143,7 @@ func (h *host) createComponents(ctx context.Context, dataKey *seal.Key) error {
 		Catalog:       h.catalog,
 		Logs:          h.logs,
 		Usage:         h.usage,
+		Telemetry:     h.telemetry.Recorder,
 		ReadClock:     readClock,
 		SendMessage:   h.network.Send,
 		UpdateHolders: func(update escrow.HolderUpdate) { holders.enqueue(ctx, update) },
@@ -154,6 +158,7 @@ func (h *host) createComponents(ctx context.Context, dataKey *seal.Key) error {
 		Hello:       session.Hello{Name: h.config.Name},
 		CheckRouter: h.config.Identity.CheckRevocation,
 		Admitter:    h.shell,
+		Recorder:    h.telemetry.Recorder,
 		LoopCount:   h.config.EventLoopCount,
 		Logger:      slog.Default(),
 		Registerer:  h.metrics,
@@ -191,6 +196,9 @@ func (h *host) openStorage(ctx context.Context, dataKey *seal.Key) (err error) {
 	if h.logs, err = logs.Open(filepath.Join(h.config.DataDir, "logs")); err != nil {
 		return err
 	}
+	if h.telemetry, err = telemetry.Open(h.config.DataDir); err != nil {
+		return err
+	}
 	if h.suspensions, err = h.newSuspensionManager(); err != nil {
 		return err
 	}
@@ -212,7 +220,8 @@ func (h *host) openStorage(ctx context.Context, dataKey *seal.Key) (err error) {
 			ReadSpace:     func() (used, free provision.DiskSpace, err error) { return provision.ReadDiskSpace(h.config.DataDir) },
 			FetchManifest: h.controllers.FetchManifest,
 		},
-		Metrics: h.metrics,
+		Metrics:         h.metrics,
+		DeleteTelemetry: h.telemetry.Delete,
 	})
 	return nil
 }
@@ -228,6 +237,10 @@ func (h *host) newRPCHandler() http.Handler {
 	})
 	mux.Handle(path, node.RequireRole(handler, pki.RoleHost))
 	path, handler = hostv1connect.NewDomainServiceHandler(&domainService{h})
+	mux.Handle(path, node.RequireRole(handler, pki.RoleRouter))
+	path, handler = telemetryv1connect.NewMetricsServiceHandler(telemetryService{h})
+	mux.Handle(path, node.RequireRole(handler, pki.RoleController))
+	path, handler = telemetryv1connect.NewRefusalServiceHandler(telemetryService{h})
 	mux.Handle(path, node.RequireRole(handler, pki.RoleRouter))
 	return mux
 }

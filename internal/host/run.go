@@ -146,6 +146,10 @@ func (h *host) serve(ctx, componentContext context.Context, components *errgroup
 		return nil
 	})
 	components.Go(func() error {
+		h.telemetry.Run(componentContext)
+		return nil
+	})
+	components.Go(func() error {
 		if h.follower.WaitForRevision(componentContext, 1) == nil {
 			h.hasLoadedRecords.Store(true)
 			h.provisioner.Run(componentContext, h.agent.ConfirmReplica)

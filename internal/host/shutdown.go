@@ -28,6 +28,7 @@ func (h *host) shutDown(ctx context.Context, isGraceful bool) {
 	h.shell.Close()
 	suspendedStops.Wait()
 	h.logs.Flush()
+	h.telemetry.Flush()
 	if isGraceful {
 		// A removed host never restarts, so its last report needs the time to try each controller.
 		reportError := h.reportUsage(ctx)

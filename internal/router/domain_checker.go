@@ -2,8 +2,6 @@ package router
 
 import (
 	"context"
-	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,8 +11,6 @@ import (
 	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/api/host/v1/hostv1connect"
 	clusterclient "cirrus.example/cirrus/internal/cluster/client"
-	"cirrus.example/cirrus/internal/cluster/node"
-	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/router/routing"
 )
 
@@ -30,9 +26,8 @@ const (
 // It is safe for concurrent use.
 type domainChecker struct {
 	table           *routing.Table
-	identity        *pki.Identity
+	hosts           *hostClients
 	lastMessageTime atomic.Pointer[time.Time]
-	clients         sync.Map // host name to *http.Client
 }
 
 func (c *domainChecker) recordFeedMessage(*clusterv1.FeedUpdate) {
@@ -74,7 +69,7 @@ func (c *domainChecker) isDomainRemoved(ctx context.Context, domain *routing.Dom
 	responses := make(chan *connect.Response[hostv1.CheckDomainResponse], len(replicas))
 	for _, host := range replicas {
 		go func() {
-			response, _ := c.getClient(host).CheckDomain(ctx, connect.NewRequest(request)) // nil after an error
+			response, _ := hostv1connect.NewDomainServiceClient(c.hosts.getClient(host)).CheckDomain(ctx, connect.NewRequest(request)) // nil after an error
 			responses <- response
 		}()
 	}
@@ -84,12 +79,4 @@ func (c *domainChecker) isDomainRemoved(ctx context.Context, domain *routing.Dom
 		}
 	}
 	return false
-}
-
-func (c *domainChecker) getClient(host *routing.Host) hostv1connect.DomainServiceClient {
-	client, isFound := c.clients.Load(host.Name)
-	if !isFound {
-		client, _ = c.clients.LoadOrStore(host.Name, node.NewRPCClient(c.identity, pki.RoleHost, host.Name))
-	}
-	return hostv1connect.NewDomainServiceClient(client.(*http.Client), node.FormatRPCURL(host.GetRecord().GetClusterAddress()))
 }

@@ -33,6 +33,7 @@ import (
 	"cirrus.example/cirrus/internal/router/dispatch"
 	"cirrus.example/cirrus/internal/router/ingress"
 	"cirrus.example/cirrus/internal/router/policy"
+	"cirrus.example/cirrus/internal/router/refusals"
 	"cirrus.example/cirrus/internal/router/routing"
 	"cirrus.example/cirrus/internal/transport/reactor"
 	"cirrus.example/cirrus/internal/transport/session"
@@ -53,6 +54,8 @@ type router struct {
 	acmeStorage  *certificates.ClusterStorage
 	certificates *certificates.Store
 	domains      *domainChecker
+	hostClients  *hostClients
+	refusals     *refusals.Collector
 	ingress      ingress.Config
 	pinReleaser  pinReleaser
 
@@ -98,7 +101,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer r.certificates.Close()
-	r.domains = &domainChecker{table: &r.table, identity: config.Identity}
+	r.hostClients, r.refusals = &hostClients{identity: config.Identity}, refusals.NewCollector(r.metrics)
+	r.domains = &domainChecker{table: &r.table, hosts: r.hostClients}
 	r.certificates.RefreshDomain = r.domains.refreshDomain
 	accessLog, closeAccessLog, err := r.openAccessLog()
 	if err != nil {
@@ -165,6 +169,7 @@ func (r *router) startLoops(tlsConfig *tls.Config, accessLog *accesslog.Log) err
 		Table:             &r.table,
 		Buffer:            buffer,
 		AccessLog:         accessLog,
+		Refusals:          r.refusals,
 		Hello:             session.Hello{Name: r.config.Name},
 		GetHostTLS:        func(hostName string) *tls.Config { return r.config.Identity.ClientTLS(pki.RoleHost, hostName) },
 		RecordLostRequest: r.witness.RecordLostRequest,
@@ -195,6 +200,7 @@ func (r *router) runTasks(ctx context.Context, listeners ingress.Listeners, clus
 	tasks.Go(func() error { return node.ServeRPC(lifetime, clusterListener, r.config.Identity, mux) })
 	tasks.Go(func() error { return r.config.ServeAdmin(lifetime, r.metrics, r.checkReady) })
 	tasks.Go(func() error { return r.agent.Run(lifetime) })
+	tasks.Go(func() error { return r.reportRefusals(lifetime) })
 	tasks.Go(func() error { return r.followTable(lifetime, follower) })
 	tasks.Go(func() error { return r.certificates.RunPrefetch(lifetime, r.acmeStorage) })
 	tasks.Go(func() error {

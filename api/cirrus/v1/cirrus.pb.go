@@ -2267,9 +2267,15 @@ type Lease struct {
 	Instance string `protobuf:"bytes,3,opt,name=instance,proto3" json:"instance,omitempty"`
 	Host     string `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
 	// The router whose session owns the lease.
-	Owner         string                 `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
-	StartTime     *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
-	Deadline      *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Owner     string                 `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
+	StartTime *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	Deadline  *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// These four are empty while the request waits for a slot. path has no query.
+	RequestId string `protobuf:"bytes,8,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Method    string `protobuf:"bytes,9,opt,name=method,proto3" json:"method,omitempty"`
+	Path      string `protobuf:"bytes,10,opt,name=path,proto3" json:"path,omitempty"`
+	// The value of X-Forwarded-For.
+	Client        string `protobuf:"bytes,11,opt,name=client,proto3" json:"client,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2351,6 +2357,34 @@ func (x *Lease) GetDeadline() *timestamppb.Timestamp {
 		return x.Deadline
 	}
 	return nil
+}
+
+func (x *Lease) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *Lease) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *Lease) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Lease) GetClient() string {
+	if x != nil {
+		return x.Client
+	}
+	return ""
 }
 
 type ListLeasesRequest struct {
@@ -2473,7 +2507,9 @@ type LogEntry struct {
 	Instance string                 `protobuf:"bytes,3,opt,name=instance,proto3" json:"instance,omitempty"`
 	Host     string                 `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
 	// One line, without its terminator.
-	Text          string `protobuf:"bytes,5,opt,name=text,proto3" json:"text,omitempty"`
+	Text string `protobuf:"bytes,5,opt,name=text,proto3" json:"text,omitempty"`
+	// Set in the request log, except in the platform's notices. text then has the same values.
+	Request       *LoggedRequest `protobuf:"bytes,6,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2543,19 +2579,147 @@ func (x *LogEntry) GetText() string {
 	return ""
 }
 
+func (x *LogEntry) GetRequest() *LoggedRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+// LoggedRequest is a request that has ended.
+type LoggedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The value of Cirrus-Request-Id.
+	Id        string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	StartTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	Method    string                 `protobuf:"bytes,3,opt,name=method,proto3" json:"method,omitempty"`
+	// Without the query.
+	Path string `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
+	// Zero if the client left before a response.
+	Status int32 `protobuf:"varint,5,opt,name=status,proto3" json:"status,omitempty"`
+	// "complete", "client_closed" or a value of Cirrus-Error.
+	Outcome string `protobuf:"bytes,6,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// From the arrival at the router to the end of the response. It includes queue and wake.
+	Duration      *durationpb.Duration `protobuf:"bytes,7,opt,name=duration,proto3" json:"duration,omitempty"`
+	Queue         *durationpb.Duration `protobuf:"bytes,8,opt,name=queue,proto3" json:"queue,omitempty"`
+	Wake          *durationpb.Duration `protobuf:"bytes,9,opt,name=wake,proto3" json:"wake,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoggedRequest) Reset() {
+	*x = LoggedRequest{}
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoggedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoggedRequest) ProtoMessage() {}
+
+func (x *LoggedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoggedRequest.ProtoReflect.Descriptor instead.
+func (*LoggedRequest) Descriptor() ([]byte, []int) {
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *LoggedRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *LoggedRequest) GetStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartTime
+	}
+	return nil
+}
+
+func (x *LoggedRequest) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *LoggedRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *LoggedRequest) GetStatus() int32 {
+	if x != nil {
+		return x.Status
+	}
+	return 0
+}
+
+func (x *LoggedRequest) GetOutcome() string {
+	if x != nil {
+		return x.Outcome
+	}
+	return ""
+}
+
+func (x *LoggedRequest) GetDuration() *durationpb.Duration {
+	if x != nil {
+		return x.Duration
+	}
+	return nil
+}
+
+func (x *LoggedRequest) GetQueue() *durationpb.Duration {
+	if x != nil {
+		return x.Queue
+	}
+	return nil
+}
+
+func (x *LoggedRequest) GetWake() *durationpb.Duration {
+	if x != nil {
+		return x.Wake
+	}
+	return nil
+}
+
 type GetLogsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Project string                 `protobuf:"bytes,1,opt,name=project,proto3" json:"project,omitempty"`
 	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
 	// Number of most recent entries. Default 1,000, at most 10,000.
-	Tail          int32 `protobuf:"varint,3,opt,name=tail,proto3" json:"tail,omitempty"`
+	Tail int32 `protobuf:"varint,3,opt,name=tail,proto3" json:"tail,omitempty"`
+	// Selects the request log in place of the app's output.
+	Requests bool `protobuf:"varint,4,opt,name=requests,proto3" json:"requests,omitempty"`
+	// The filters apply before tail. Notices of omitted lines pass revision and contains.
+	Since    *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=since,proto3" json:"since,omitempty"`
+	Revision string                 `protobuf:"bytes,6,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Case-insensitive substring of the text.
+	Contains      string `protobuf:"bytes,7,opt,name=contains,proto3" json:"contains,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetLogsRequest) Reset() {
 	*x = GetLogsRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[35]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2567,7 +2731,7 @@ func (x *GetLogsRequest) String() string {
 func (*GetLogsRequest) ProtoMessage() {}
 
 func (x *GetLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[35]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2580,7 +2744,7 @@ func (x *GetLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogsRequest.ProtoReflect.Descriptor instead.
 func (*GetLogsRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{35}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetLogsRequest) GetProject() string {
@@ -2604,6 +2768,34 @@ func (x *GetLogsRequest) GetTail() int32 {
 	return 0
 }
 
+func (x *GetLogsRequest) GetRequests() bool {
+	if x != nil {
+		return x.Requests
+	}
+	return false
+}
+
+func (x *GetLogsRequest) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *GetLogsRequest) GetRevision() string {
+	if x != nil {
+		return x.Revision
+	}
+	return ""
+}
+
+func (x *GetLogsRequest) GetContains() string {
+	if x != nil {
+		return x.Contains
+	}
+	return ""
+}
+
 type GetLogsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first.
@@ -2615,7 +2807,7 @@ type GetLogsResponse struct {
 
 func (x *GetLogsResponse) Reset() {
 	*x = GetLogsResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[36]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2627,7 +2819,7 @@ func (x *GetLogsResponse) String() string {
 func (*GetLogsResponse) ProtoMessage() {}
 
 func (x *GetLogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[36]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2640,7 +2832,7 @@ func (x *GetLogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogsResponse.ProtoReflect.Descriptor instead.
 func (*GetLogsResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{36}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetLogsResponse) GetEntries() []*LogEntry {
@@ -2670,7 +2862,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[37]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2874,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[37]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2887,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{37}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetUsageRequest) GetProject() string {
@@ -2732,7 +2924,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[38]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +2936,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[38]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +2949,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{38}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetUsageResponse) GetRequestCount() int64 {
@@ -2798,7 +2990,7 @@ type WakeSample struct {
 
 func (x *WakeSample) Reset() {
 	*x = WakeSample{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[39]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +3002,7 @@ func (x *WakeSample) String() string {
 func (*WakeSample) ProtoMessage() {}
 
 func (x *WakeSample) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[39]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,7 +3015,7 @@ func (x *WakeSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeSample.ProtoReflect.Descriptor instead.
 func (*WakeSample) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{39}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *WakeSample) GetTime() *timestamppb.Timestamp {
@@ -2852,7 +3044,7 @@ type Domain struct {
 
 func (x *Domain) Reset() {
 	*x = Domain{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[40]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +3056,7 @@ func (x *Domain) String() string {
 func (*Domain) ProtoMessage() {}
 
 func (x *Domain) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[40]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +3069,7 @@ func (x *Domain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Domain.ProtoReflect.Descriptor instead.
 func (*Domain) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{40}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Domain) GetName() string {
@@ -2916,7 +3108,7 @@ type SetDomainRequest struct {
 
 func (x *SetDomainRequest) Reset() {
 	*x = SetDomainRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[41]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2928,7 +3120,7 @@ func (x *SetDomainRequest) String() string {
 func (*SetDomainRequest) ProtoMessage() {}
 
 func (x *SetDomainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[41]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2941,7 +3133,7 @@ func (x *SetDomainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDomainRequest.ProtoReflect.Descriptor instead.
 func (*SetDomainRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{41}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SetDomainRequest) GetProject() string {
@@ -2989,7 +3181,7 @@ type DeleteDomainRequest struct {
 
 func (x *DeleteDomainRequest) Reset() {
 	*x = DeleteDomainRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[42]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3001,7 +3193,7 @@ func (x *DeleteDomainRequest) String() string {
 func (*DeleteDomainRequest) ProtoMessage() {}
 
 func (x *DeleteDomainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[42]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3014,7 +3206,7 @@ func (x *DeleteDomainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDomainRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDomainRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{42}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DeleteDomainRequest) GetProject() string {
@@ -3039,7 +3231,7 @@ type DeleteDomainResponse struct {
 
 func (x *DeleteDomainResponse) Reset() {
 	*x = DeleteDomainResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[43]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3051,7 +3243,7 @@ func (x *DeleteDomainResponse) String() string {
 func (*DeleteDomainResponse) ProtoMessage() {}
 
 func (x *DeleteDomainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[43]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3064,7 +3256,7 @@ func (x *DeleteDomainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDomainResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDomainResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{43}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{44}
 }
 
 type ListDomainsRequest struct {
@@ -3078,7 +3270,7 @@ type ListDomainsRequest struct {
 
 func (x *ListDomainsRequest) Reset() {
 	*x = ListDomainsRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[44]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3090,7 +3282,7 @@ func (x *ListDomainsRequest) String() string {
 func (*ListDomainsRequest) ProtoMessage() {}
 
 func (x *ListDomainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[44]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3103,7 +3295,7 @@ func (x *ListDomainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDomainsRequest.ProtoReflect.Descriptor instead.
 func (*ListDomainsRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{44}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListDomainsRequest) GetProject() string {
@@ -3129,7 +3321,7 @@ type ListDomainsResponse struct {
 
 func (x *ListDomainsResponse) Reset() {
 	*x = ListDomainsResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[45]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3141,7 +3333,7 @@ func (x *ListDomainsResponse) String() string {
 func (*ListDomainsResponse) ProtoMessage() {}
 
 func (x *ListDomainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[45]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3154,7 +3346,7 @@ func (x *ListDomainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDomainsResponse.ProtoReflect.Descriptor instead.
 func (*ListDomainsResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{45}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListDomainsResponse) GetDomains() []*Domain {
@@ -3373,7 +3565,7 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\"J\n" +
 	"\x15ListRevisionsResponse\x121\n" +
-	"\trevisions\x18\x01 \x03(\v2\x13.cirrus.v1.RevisionR\trevisions\"\xec\x01\n" +
+	"\trevisions\x18\x01 \x03(\v2\x13.cirrus.v1.RevisionR\trevisions\"\xcf\x02\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\tR\brevision\x12\x1a\n" +
@@ -3382,7 +3574,13 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\x05owner\x18\x05 \x01(\tR\x05owner\x129\n" +
 	"\n" +
 	"start_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x126\n" +
-	"\bdeadline\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\"G\n" +
+	"\bdeadline\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\b \x01(\tR\trequestId\x12\x16\n" +
+	"\x06method\x18\t \x01(\tR\x06method\x12\x12\n" +
+	"\x04path\x18\n" +
+	" \x01(\tR\x04path\x12\x16\n" +
+	"\x06client\x18\v \x01(\tR\x06client\"G\n" +
 	"\x11ListLeasesRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\"\x8c\x01\n" +
@@ -3390,17 +3588,33 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\x06leases\x18\x01 \x03(\v2\x10.cirrus.v1.LeaseR\x06leases\x12+\n" +
 	"\x11unreachable_hosts\x18\x02 \x03(\tR\x10unreachableHosts\x12\x1f\n" +
 	"\vtotal_count\x18\x03 \x01(\x05R\n" +
-	"totalCount\"\x9a\x01\n" +
+	"totalCount\"\xce\x01\n" +
 	"\bLogEntry\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\tR\brevision\x12\x1a\n" +
 	"\binstance\x18\x03 \x01(\tR\binstance\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12\x12\n" +
-	"\x04text\x18\x05 \x01(\tR\x04text\"X\n" +
+	"\x04text\x18\x05 \x01(\tR\x04text\x122\n" +
+	"\arequest\x18\x06 \x01(\v2\x18.cirrus.v1.LoggedRequestR\arequest\"\xcf\x02\n" +
+	"\rLoggedRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x129\n" +
+	"\n" +
+	"start_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12\x16\n" +
+	"\x06method\x18\x03 \x01(\tR\x06method\x12\x12\n" +
+	"\x04path\x18\x04 \x01(\tR\x04path\x12\x16\n" +
+	"\x06status\x18\x05 \x01(\x05R\x06status\x12\x18\n" +
+	"\aoutcome\x18\x06 \x01(\tR\aoutcome\x125\n" +
+	"\bduration\x18\a \x01(\v2\x19.google.protobuf.DurationR\bduration\x12/\n" +
+	"\x05queue\x18\b \x01(\v2\x19.google.protobuf.DurationR\x05queue\x12-\n" +
+	"\x04wake\x18\t \x01(\v2\x19.google.protobuf.DurationR\x04wake\"\xde\x01\n" +
 	"\x0eGetLogsRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +
-	"\x04tail\x18\x03 \x01(\x05R\x04tail\"m\n" +
+	"\x04tail\x18\x03 \x01(\x05R\x04tail\x12\x1a\n" +
+	"\brequests\x18\x04 \x01(\bR\brequests\x120\n" +
+	"\x05since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x1a\n" +
+	"\brevision\x18\x06 \x01(\tR\brevision\x12\x1a\n" +
+	"\bcontains\x18\a \x01(\tR\bcontains\"m\n" +
 	"\x0fGetLogsResponse\x12-\n" +
 	"\aentries\x18\x01 \x03(\v2\x13.cirrus.v1.LogEntryR\aentries\x12+\n" +
 	"\x11unreachable_hosts\x18\x02 \x03(\tR\x10unreachableHosts\"h\n" +
@@ -3476,7 +3690,7 @@ func file_cirrus_v1_cirrus_proto_rawDescGZIP() []byte {
 	return file_cirrus_v1_cirrus_proto_rawDescData
 }
 
-var file_cirrus_v1_cirrus_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_cirrus_v1_cirrus_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_cirrus_v1_cirrus_proto_goTypes = []any{
 	(*GetIdentityRequest)(nil),       // 0: cirrus.v1.GetIdentityRequest
 	(*GetIdentityResponse)(nil),      // 1: cirrus.v1.GetIdentityResponse
@@ -3513,109 +3727,116 @@ var file_cirrus_v1_cirrus_proto_goTypes = []any{
 	(*ListLeasesRequest)(nil),        // 32: cirrus.v1.ListLeasesRequest
 	(*ListLeasesResponse)(nil),       // 33: cirrus.v1.ListLeasesResponse
 	(*LogEntry)(nil),                 // 34: cirrus.v1.LogEntry
-	(*GetLogsRequest)(nil),           // 35: cirrus.v1.GetLogsRequest
-	(*GetLogsResponse)(nil),          // 36: cirrus.v1.GetLogsResponse
-	(*GetUsageRequest)(nil),          // 37: cirrus.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),         // 38: cirrus.v1.GetUsageResponse
-	(*WakeSample)(nil),               // 39: cirrus.v1.WakeSample
-	(*Domain)(nil),                   // 40: cirrus.v1.Domain
-	(*SetDomainRequest)(nil),         // 41: cirrus.v1.SetDomainRequest
-	(*DeleteDomainRequest)(nil),      // 42: cirrus.v1.DeleteDomainRequest
-	(*DeleteDomainResponse)(nil),     // 43: cirrus.v1.DeleteDomainResponse
-	(*ListDomainsRequest)(nil),       // 44: cirrus.v1.ListDomainsRequest
-	(*ListDomainsResponse)(nil),      // 45: cirrus.v1.ListDomainsResponse
-	nil,                              // 46: cirrus.v1.DeployRequest.EnvEntry
-	nil,                              // 47: cirrus.v1.DeployRequest.SecretsEntry
-	nil,                              // 48: cirrus.v1.Revision.EnvEntry
-	(*durationpb.Duration)(nil),      // 49: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),    // 50: google.protobuf.Timestamp
+	(*LoggedRequest)(nil),            // 35: cirrus.v1.LoggedRequest
+	(*GetLogsRequest)(nil),           // 36: cirrus.v1.GetLogsRequest
+	(*GetLogsResponse)(nil),          // 37: cirrus.v1.GetLogsResponse
+	(*GetUsageRequest)(nil),          // 38: cirrus.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),         // 39: cirrus.v1.GetUsageResponse
+	(*WakeSample)(nil),               // 40: cirrus.v1.WakeSample
+	(*Domain)(nil),                   // 41: cirrus.v1.Domain
+	(*SetDomainRequest)(nil),         // 42: cirrus.v1.SetDomainRequest
+	(*DeleteDomainRequest)(nil),      // 43: cirrus.v1.DeleteDomainRequest
+	(*DeleteDomainResponse)(nil),     // 44: cirrus.v1.DeleteDomainResponse
+	(*ListDomainsRequest)(nil),       // 45: cirrus.v1.ListDomainsRequest
+	(*ListDomainsResponse)(nil),      // 46: cirrus.v1.ListDomainsResponse
+	nil,                              // 47: cirrus.v1.DeployRequest.EnvEntry
+	nil,                              // 48: cirrus.v1.DeployRequest.SecretsEntry
+	nil,                              // 49: cirrus.v1.Revision.EnvEntry
+	(*durationpb.Duration)(nil),      // 50: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),    // 51: google.protobuf.Timestamp
 }
 var file_cirrus_v1_cirrus_proto_depIdxs = []int32{
-	49, // 0: cirrus.v1.Settings.idle_timeout:type_name -> google.protobuf.Duration
-	49, // 1: cirrus.v1.Settings.deadline:type_name -> google.protobuf.Duration
-	49, // 2: cirrus.v1.Settings.queue_timeout:type_name -> google.protobuf.Duration
+	50, // 0: cirrus.v1.Settings.idle_timeout:type_name -> google.protobuf.Duration
+	50, // 1: cirrus.v1.Settings.deadline:type_name -> google.protobuf.Duration
+	50, // 2: cirrus.v1.Settings.queue_timeout:type_name -> google.protobuf.Duration
 	7,  // 3: cirrus.v1.Settings.warmup:type_name -> cirrus.v1.Warmup
-	49, // 4: cirrus.v1.Settings.boot_timeout:type_name -> google.protobuf.Duration
-	49, // 5: cirrus.v1.Settings.shutdown_timeout:type_name -> google.protobuf.Duration
+	50, // 4: cirrus.v1.Settings.boot_timeout:type_name -> google.protobuf.Duration
+	50, // 5: cirrus.v1.Settings.shutdown_timeout:type_name -> google.protobuf.Duration
 	8,  // 6: cirrus.v1.Warmup.requests:type_name -> cirrus.v1.WarmupRequest
 	6,  // 7: cirrus.v1.DeployRequest.settings:type_name -> cirrus.v1.Settings
-	46, // 8: cirrus.v1.DeployRequest.env:type_name -> cirrus.v1.DeployRequest.EnvEntry
-	47, // 9: cirrus.v1.DeployRequest.secrets:type_name -> cirrus.v1.DeployRequest.SecretsEntry
+	47, // 8: cirrus.v1.DeployRequest.env:type_name -> cirrus.v1.DeployRequest.EnvEntry
+	48, // 9: cirrus.v1.DeployRequest.secrets:type_name -> cirrus.v1.DeployRequest.SecretsEntry
 	10, // 10: cirrus.v1.DeployRequest.config_file:type_name -> cirrus.v1.ConfigFileKeys
-	49, // 11: cirrus.v1.DeployResponse.wake_duration:type_name -> google.protobuf.Duration
+	50, // 11: cirrus.v1.DeployResponse.wake_duration:type_name -> google.protobuf.Duration
 	11, // 12: cirrus.v1.DeployEvent.result:type_name -> cirrus.v1.DeployResponse
 	14, // 13: cirrus.v1.SetTrafficRequest.traffic:type_name -> cirrus.v1.TrafficTarget
 	14, // 14: cirrus.v1.SetTrafficResponse.traffic:type_name -> cirrus.v1.TrafficTarget
 	14, // 15: cirrus.v1.Service.traffic:type_name -> cirrus.v1.TrafficTarget
-	50, // 16: cirrus.v1.Service.deploy_time:type_name -> google.protobuf.Timestamp
+	51, // 16: cirrus.v1.Service.deploy_time:type_name -> google.protobuf.Timestamp
 	20, // 17: cirrus.v1.ListServicesResponse.services:type_name -> cirrus.v1.Service
 	20, // 18: cirrus.v1.GetServiceResponse.service:type_name -> cirrus.v1.Service
 	28, // 19: cirrus.v1.GetServiceResponse.revision:type_name -> cirrus.v1.Revision
 	27, // 20: cirrus.v1.GetServiceResponse.instances:type_name -> cirrus.v1.Instance
 	26, // 21: cirrus.v1.GetServiceResponse.suspension:type_name -> cirrus.v1.Suspension
 	25, // 22: cirrus.v1.GetServiceResponse.recent_wakes:type_name -> cirrus.v1.Wake
-	50, // 23: cirrus.v1.Wake.start_time:type_name -> google.protobuf.Timestamp
-	49, // 24: cirrus.v1.Wake.queue:type_name -> google.protobuf.Duration
-	49, // 25: cirrus.v1.Wake.disk:type_name -> google.protobuf.Duration
-	49, // 26: cirrus.v1.Wake.restore:type_name -> google.protobuf.Duration
-	49, // 27: cirrus.v1.Wake.app:type_name -> google.protobuf.Duration
-	50, // 28: cirrus.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
-	50, // 29: cirrus.v1.Revision.create_time:type_name -> google.protobuf.Timestamp
+	51, // 23: cirrus.v1.Wake.start_time:type_name -> google.protobuf.Timestamp
+	50, // 24: cirrus.v1.Wake.queue:type_name -> google.protobuf.Duration
+	50, // 25: cirrus.v1.Wake.disk:type_name -> google.protobuf.Duration
+	50, // 26: cirrus.v1.Wake.restore:type_name -> google.protobuf.Duration
+	50, // 27: cirrus.v1.Wake.app:type_name -> google.protobuf.Duration
+	51, // 28: cirrus.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
+	51, // 29: cirrus.v1.Revision.create_time:type_name -> google.protobuf.Timestamp
 	6,  // 30: cirrus.v1.Revision.settings:type_name -> cirrus.v1.Settings
-	48, // 31: cirrus.v1.Revision.env:type_name -> cirrus.v1.Revision.EnvEntry
+	49, // 31: cirrus.v1.Revision.env:type_name -> cirrus.v1.Revision.EnvEntry
 	28, // 32: cirrus.v1.ListRevisionsResponse.revisions:type_name -> cirrus.v1.Revision
-	50, // 33: cirrus.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
-	50, // 34: cirrus.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
+	51, // 33: cirrus.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
+	51, // 34: cirrus.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
 	31, // 35: cirrus.v1.ListLeasesResponse.leases:type_name -> cirrus.v1.Lease
-	50, // 36: cirrus.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
-	34, // 37: cirrus.v1.GetLogsResponse.entries:type_name -> cirrus.v1.LogEntry
-	39, // 38: cirrus.v1.GetUsageResponse.wake_samples:type_name -> cirrus.v1.WakeSample
-	50, // 39: cirrus.v1.WakeSample.time:type_name -> google.protobuf.Timestamp
-	50, // 40: cirrus.v1.Domain.certificate_expire_time:type_name -> google.protobuf.Timestamp
-	40, // 41: cirrus.v1.ListDomainsResponse.domains:type_name -> cirrus.v1.Domain
-	0,  // 42: cirrus.v1.CirrusService.GetIdentity:input_type -> cirrus.v1.GetIdentityRequest
-	2,  // 43: cirrus.v1.CirrusService.FindMissingBlobs:input_type -> cirrus.v1.FindMissingBlobsRequest
-	4,  // 44: cirrus.v1.CirrusService.UploadBlob:input_type -> cirrus.v1.UploadBlobRequest
-	9,  // 45: cirrus.v1.CirrusService.Deploy:input_type -> cirrus.v1.DeployRequest
-	9,  // 46: cirrus.v1.CirrusService.DeployWithProgress:input_type -> cirrus.v1.DeployRequest
-	13, // 47: cirrus.v1.CirrusService.Rollback:input_type -> cirrus.v1.RollbackRequest
-	15, // 48: cirrus.v1.CirrusService.SetTraffic:input_type -> cirrus.v1.SetTrafficRequest
-	17, // 49: cirrus.v1.CirrusService.SetPreview:input_type -> cirrus.v1.SetPreviewRequest
-	18, // 50: cirrus.v1.CirrusService.DeleteService:input_type -> cirrus.v1.DeleteServiceRequest
-	21, // 51: cirrus.v1.CirrusService.ListServices:input_type -> cirrus.v1.ListServicesRequest
-	23, // 52: cirrus.v1.CirrusService.GetService:input_type -> cirrus.v1.GetServiceRequest
-	29, // 53: cirrus.v1.CirrusService.ListRevisions:input_type -> cirrus.v1.ListRevisionsRequest
-	32, // 54: cirrus.v1.CirrusService.ListLeases:input_type -> cirrus.v1.ListLeasesRequest
-	35, // 55: cirrus.v1.CirrusService.GetLogs:input_type -> cirrus.v1.GetLogsRequest
-	35, // 56: cirrus.v1.CirrusService.FollowLogs:input_type -> cirrus.v1.GetLogsRequest
-	37, // 57: cirrus.v1.CirrusService.GetUsage:input_type -> cirrus.v1.GetUsageRequest
-	41, // 58: cirrus.v1.CirrusService.SetDomain:input_type -> cirrus.v1.SetDomainRequest
-	42, // 59: cirrus.v1.CirrusService.DeleteDomain:input_type -> cirrus.v1.DeleteDomainRequest
-	44, // 60: cirrus.v1.CirrusService.ListDomains:input_type -> cirrus.v1.ListDomainsRequest
-	1,  // 61: cirrus.v1.CirrusService.GetIdentity:output_type -> cirrus.v1.GetIdentityResponse
-	3,  // 62: cirrus.v1.CirrusService.FindMissingBlobs:output_type -> cirrus.v1.FindMissingBlobsResponse
-	5,  // 63: cirrus.v1.CirrusService.UploadBlob:output_type -> cirrus.v1.UploadBlobResponse
-	11, // 64: cirrus.v1.CirrusService.Deploy:output_type -> cirrus.v1.DeployResponse
-	12, // 65: cirrus.v1.CirrusService.DeployWithProgress:output_type -> cirrus.v1.DeployEvent
-	11, // 66: cirrus.v1.CirrusService.Rollback:output_type -> cirrus.v1.DeployResponse
-	16, // 67: cirrus.v1.CirrusService.SetTraffic:output_type -> cirrus.v1.SetTrafficResponse
-	28, // 68: cirrus.v1.CirrusService.SetPreview:output_type -> cirrus.v1.Revision
-	19, // 69: cirrus.v1.CirrusService.DeleteService:output_type -> cirrus.v1.DeleteServiceResponse
-	22, // 70: cirrus.v1.CirrusService.ListServices:output_type -> cirrus.v1.ListServicesResponse
-	24, // 71: cirrus.v1.CirrusService.GetService:output_type -> cirrus.v1.GetServiceResponse
-	30, // 72: cirrus.v1.CirrusService.ListRevisions:output_type -> cirrus.v1.ListRevisionsResponse
-	33, // 73: cirrus.v1.CirrusService.ListLeases:output_type -> cirrus.v1.ListLeasesResponse
-	36, // 74: cirrus.v1.CirrusService.GetLogs:output_type -> cirrus.v1.GetLogsResponse
-	36, // 75: cirrus.v1.CirrusService.FollowLogs:output_type -> cirrus.v1.GetLogsResponse
-	38, // 76: cirrus.v1.CirrusService.GetUsage:output_type -> cirrus.v1.GetUsageResponse
-	40, // 77: cirrus.v1.CirrusService.SetDomain:output_type -> cirrus.v1.Domain
-	43, // 78: cirrus.v1.CirrusService.DeleteDomain:output_type -> cirrus.v1.DeleteDomainResponse
-	45, // 79: cirrus.v1.CirrusService.ListDomains:output_type -> cirrus.v1.ListDomainsResponse
-	61, // [61:80] is the sub-list for method output_type
-	42, // [42:61] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	51, // 36: cirrus.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
+	35, // 37: cirrus.v1.LogEntry.request:type_name -> cirrus.v1.LoggedRequest
+	51, // 38: cirrus.v1.LoggedRequest.start_time:type_name -> google.protobuf.Timestamp
+	50, // 39: cirrus.v1.LoggedRequest.duration:type_name -> google.protobuf.Duration
+	50, // 40: cirrus.v1.LoggedRequest.queue:type_name -> google.protobuf.Duration
+	50, // 41: cirrus.v1.LoggedRequest.wake:type_name -> google.protobuf.Duration
+	51, // 42: cirrus.v1.GetLogsRequest.since:type_name -> google.protobuf.Timestamp
+	34, // 43: cirrus.v1.GetLogsResponse.entries:type_name -> cirrus.v1.LogEntry
+	40, // 44: cirrus.v1.GetUsageResponse.wake_samples:type_name -> cirrus.v1.WakeSample
+	51, // 45: cirrus.v1.WakeSample.time:type_name -> google.protobuf.Timestamp
+	51, // 46: cirrus.v1.Domain.certificate_expire_time:type_name -> google.protobuf.Timestamp
+	41, // 47: cirrus.v1.ListDomainsResponse.domains:type_name -> cirrus.v1.Domain
+	0,  // 48: cirrus.v1.CirrusService.GetIdentity:input_type -> cirrus.v1.GetIdentityRequest
+	2,  // 49: cirrus.v1.CirrusService.FindMissingBlobs:input_type -> cirrus.v1.FindMissingBlobsRequest
+	4,  // 50: cirrus.v1.CirrusService.UploadBlob:input_type -> cirrus.v1.UploadBlobRequest
+	9,  // 51: cirrus.v1.CirrusService.Deploy:input_type -> cirrus.v1.DeployRequest
+	9,  // 52: cirrus.v1.CirrusService.DeployWithProgress:input_type -> cirrus.v1.DeployRequest
+	13, // 53: cirrus.v1.CirrusService.Rollback:input_type -> cirrus.v1.RollbackRequest
+	15, // 54: cirrus.v1.CirrusService.SetTraffic:input_type -> cirrus.v1.SetTrafficRequest
+	17, // 55: cirrus.v1.CirrusService.SetPreview:input_type -> cirrus.v1.SetPreviewRequest
+	18, // 56: cirrus.v1.CirrusService.DeleteService:input_type -> cirrus.v1.DeleteServiceRequest
+	21, // 57: cirrus.v1.CirrusService.ListServices:input_type -> cirrus.v1.ListServicesRequest
+	23, // 58: cirrus.v1.CirrusService.GetService:input_type -> cirrus.v1.GetServiceRequest
+	29, // 59: cirrus.v1.CirrusService.ListRevisions:input_type -> cirrus.v1.ListRevisionsRequest
+	32, // 60: cirrus.v1.CirrusService.ListLeases:input_type -> cirrus.v1.ListLeasesRequest
+	36, // 61: cirrus.v1.CirrusService.GetLogs:input_type -> cirrus.v1.GetLogsRequest
+	36, // 62: cirrus.v1.CirrusService.FollowLogs:input_type -> cirrus.v1.GetLogsRequest
+	38, // 63: cirrus.v1.CirrusService.GetUsage:input_type -> cirrus.v1.GetUsageRequest
+	42, // 64: cirrus.v1.CirrusService.SetDomain:input_type -> cirrus.v1.SetDomainRequest
+	43, // 65: cirrus.v1.CirrusService.DeleteDomain:input_type -> cirrus.v1.DeleteDomainRequest
+	45, // 66: cirrus.v1.CirrusService.ListDomains:input_type -> cirrus.v1.ListDomainsRequest
+	1,  // 67: cirrus.v1.CirrusService.GetIdentity:output_type -> cirrus.v1.GetIdentityResponse
+	3,  // 68: cirrus.v1.CirrusService.FindMissingBlobs:output_type -> cirrus.v1.FindMissingBlobsResponse
+	5,  // 69: cirrus.v1.CirrusService.UploadBlob:output_type -> cirrus.v1.UploadBlobResponse
+	11, // 70: cirrus.v1.CirrusService.Deploy:output_type -> cirrus.v1.DeployResponse
+	12, // 71: cirrus.v1.CirrusService.DeployWithProgress:output_type -> cirrus.v1.DeployEvent
+	11, // 72: cirrus.v1.CirrusService.Rollback:output_type -> cirrus.v1.DeployResponse
+	16, // 73: cirrus.v1.CirrusService.SetTraffic:output_type -> cirrus.v1.SetTrafficResponse
+	28, // 74: cirrus.v1.CirrusService.SetPreview:output_type -> cirrus.v1.Revision
+	19, // 75: cirrus.v1.CirrusService.DeleteService:output_type -> cirrus.v1.DeleteServiceResponse
+	22, // 76: cirrus.v1.CirrusService.ListServices:output_type -> cirrus.v1.ListServicesResponse
+	24, // 77: cirrus.v1.CirrusService.GetService:output_type -> cirrus.v1.GetServiceResponse
+	30, // 78: cirrus.v1.CirrusService.ListRevisions:output_type -> cirrus.v1.ListRevisionsResponse
+	33, // 79: cirrus.v1.CirrusService.ListLeases:output_type -> cirrus.v1.ListLeasesResponse
+	37, // 80: cirrus.v1.CirrusService.GetLogs:output_type -> cirrus.v1.GetLogsResponse
+	37, // 81: cirrus.v1.CirrusService.FollowLogs:output_type -> cirrus.v1.GetLogsResponse
+	39, // 82: cirrus.v1.CirrusService.GetUsage:output_type -> cirrus.v1.GetUsageResponse
+	41, // 83: cirrus.v1.CirrusService.SetDomain:output_type -> cirrus.v1.Domain
+	44, // 84: cirrus.v1.CirrusService.DeleteDomain:output_type -> cirrus.v1.DeleteDomainResponse
+	46, // 85: cirrus.v1.CirrusService.ListDomains:output_type -> cirrus.v1.ListDomainsResponse
+	67, // [67:86] is the sub-list for method output_type
+	48, // [48:67] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_cirrus_v1_cirrus_proto_init() }
@@ -3630,7 +3851,7 @@ func file_cirrus_v1_cirrus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cirrus_v1_cirrus_proto_rawDesc), len(file_cirrus_v1_cirrus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1203,9 +1203,11 @@ type Lease struct {
 	Revision   uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	InstanceId string                 `protobuf:"bytes,3,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
 	// The router whose session owns the lease.
-	Owner         string                 `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
-	StartTime     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
-	Deadline      *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Owner     string                 `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	StartTime *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	Deadline  *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// A requestlog.Head. Empty until the router has sent the request.
+	Head          string `protobuf:"bytes,7,opt,name=head,proto3" json:"head,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1280,6 +1282,13 @@ func (x *Lease) GetDeadline() *timestamppb.Timestamp {
 		return x.Deadline
 	}
 	return nil
+}
+
+func (x *Lease) GetHead() string {
+	if x != nil {
+		return x.Head
+	}
+	return ""
 }
 
 type ListInstancesRequest struct {
@@ -2229,7 +2238,7 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\x12ListLeasesResponse\x12-\n" +
 	"\x06leases\x18\x01 \x03(\v2\x15.cirrus.host.v1.LeaseR\x06leases\x12\x1f\n" +
 	"\vtotal_count\x18\x02 \x01(\rR\n" +
-	"totalCount\"\xdd\x01\n" +
+	"totalCount\"\xf1\x01\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1f\n" +
@@ -2238,7 +2247,8 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\x05owner\x18\x04 \x01(\tR\x05owner\x129\n" +
 	"\n" +
 	"start_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x126\n" +
-	"\bdeadline\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\"9\n" +
+	"\bdeadline\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12\x12\n" +
+	"\x04head\x18\a \x01(\tR\x04head\"9\n" +
 	"\x14ListInstancesRequest\x12!\n" +
 	"\fservice_keys\x18\x01 \x03(\tR\vserviceKeys\"\xc9\x01\n" +
 	"\x15ListInstancesResponse\x126\n" +
@@ -2301,7 +2311,7 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\x19ListFailedRebuildsRequest\"s\n" +
 	"\x1aListFailedRebuildsResponse\x12!\n" +
 	"\fservice_keys\x18\x01 \x03(\tR\vserviceKeys\x122\n" +
-	"\x15uncopied_service_keys\x18\x02 \x03(\tR\x13uncopiedServiceKeys2\xe1\x06\n" +
+	"\x15uncopied_service_keys\x18\x02 \x03(\tR\x13uncopiedServiceKeys2\xb8\a\n" +
 	"\vHostService\x12\\\n" +
 	"\rBuildSnapshot\x12$.cirrus.host.v1.BuildSnapshotRequest\x1a%.cirrus.host.v1.BuildSnapshotResponse\x12h\n" +
 	"\x11ReplicateSnapshot\x12(.cirrus.host.v1.ReplicateSnapshotRequest\x1a).cirrus.host.v1.ReplicateSnapshotResponse\x12k\n" +
@@ -2312,7 +2322,8 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"ListLeases\x12!.cirrus.host.v1.ListLeasesRequest\x1a\".cirrus.host.v1.ListLeasesResponse\x12\\\n" +
 	"\rListInstances\x12$.cirrus.host.v1.ListInstancesRequest\x1a%.cirrus.host.v1.ListInstancesResponse\x12O\n" +
-	"\bReadLogs\x12\x1f.cirrus.host.v1.ReadLogsRequest\x1a .cirrus.host.v1.ReadLogsResponse0\x012\xd1\x01\n" +
+	"\bReadLogs\x12\x1f.cirrus.host.v1.ReadLogsRequest\x1a .cirrus.host.v1.ReadLogsResponse0\x01\x12U\n" +
+	"\x0eReadRequestLog\x12\x1f.cirrus.host.v1.ReadLogsRequest\x1a .cirrus.host.v1.ReadLogsResponse0\x012\xd1\x01\n" +
 	"\vPeerService\x12^\n" +
 	"\rFetchSnapshot\x12$.cirrus.host.v1.FetchSnapshotRequest\x1a%.cirrus.host.v1.FetchSnapshotResponse0\x01\x12b\n" +
 	"\x0fRebuildSnapshot\x12&.cirrus.host.v1.RebuildSnapshotRequest\x1a'.cirrus.host.v1.RebuildSnapshotResponse2g\n" +
@@ -2409,23 +2420,25 @@ var file_host_v1_host_proto_depIdxs = []int32{
 	16, // 34: cirrus.host.v1.HostService.ListLeases:input_type -> cirrus.host.v1.ListLeasesRequest
 	19, // 35: cirrus.host.v1.HostService.ListInstances:input_type -> cirrus.host.v1.ListInstancesRequest
 	24, // 36: cirrus.host.v1.HostService.ReadLogs:input_type -> cirrus.host.v1.ReadLogsRequest
-	27, // 37: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
-	29, // 38: cirrus.host.v1.PeerService.RebuildSnapshot:input_type -> cirrus.host.v1.RebuildSnapshotRequest
-	0,  // 39: cirrus.host.v1.DomainService.CheckDomain:input_type -> cirrus.host.v1.CheckDomainRequest
-	7,  // 40: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
-	11, // 41: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
-	32, // 42: cirrus.host.v1.HostService.ListFailedRebuilds:output_type -> cirrus.host.v1.ListFailedRebuildsResponse
-	13, // 43: cirrus.host.v1.HostService.PrefetchArtifact:output_type -> cirrus.host.v1.PrefetchArtifactResponse
-	3,  // 44: cirrus.host.v1.HostService.DescribeSnapshot:output_type -> cirrus.host.v1.StartDecision
-	15, // 45: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
-	17, // 46: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
-	20, // 47: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
-	25, // 48: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
-	28, // 49: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
-	30, // 50: cirrus.host.v1.PeerService.RebuildSnapshot:output_type -> cirrus.host.v1.RebuildSnapshotResponse
-	1,  // 51: cirrus.host.v1.DomainService.CheckDomain:output_type -> cirrus.host.v1.CheckDomainResponse
-	40, // [40:52] is the sub-list for method output_type
-	28, // [28:40] is the sub-list for method input_type
+	24, // 37: cirrus.host.v1.HostService.ReadRequestLog:input_type -> cirrus.host.v1.ReadLogsRequest
+	27, // 38: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
+	29, // 39: cirrus.host.v1.PeerService.RebuildSnapshot:input_type -> cirrus.host.v1.RebuildSnapshotRequest
+	0,  // 40: cirrus.host.v1.DomainService.CheckDomain:input_type -> cirrus.host.v1.CheckDomainRequest
+	7,  // 41: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
+	11, // 42: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
+	32, // 43: cirrus.host.v1.HostService.ListFailedRebuilds:output_type -> cirrus.host.v1.ListFailedRebuildsResponse
+	13, // 44: cirrus.host.v1.HostService.PrefetchArtifact:output_type -> cirrus.host.v1.PrefetchArtifactResponse
+	3,  // 45: cirrus.host.v1.HostService.DescribeSnapshot:output_type -> cirrus.host.v1.StartDecision
+	15, // 46: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
+	17, // 47: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
+	20, // 48: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
+	25, // 49: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
+	25, // 50: cirrus.host.v1.HostService.ReadRequestLog:output_type -> cirrus.host.v1.ReadLogsResponse
+	28, // 51: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
+	30, // 52: cirrus.host.v1.PeerService.RebuildSnapshot:output_type -> cirrus.host.v1.RebuildSnapshotResponse
+	1,  // 53: cirrus.host.v1.DomainService.CheckDomain:output_type -> cirrus.host.v1.CheckDomainResponse
+	41, // [41:54] is the sub-list for method output_type
+	28, // [28:41] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name
 	28, // [28:28] is the sub-list for extension extendee
 	0,  // [0:28] is the sub-list for field type_name

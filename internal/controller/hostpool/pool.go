@@ -13,6 +13,7 @@ import (
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/api/host/v1/hostv1connect"
+	"cirrus.example/cirrus/api/telemetry/v1/telemetryv1connect"
 	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/controller/store"
@@ -23,7 +24,10 @@ import (
 var ErrFenced = errors.New("the host is fenced")
 
 // Client is the API of one host.
-type Client = hostv1connect.HostServiceClient
+type Client struct {
+	hostv1connect.HostServiceClient
+	telemetryv1connect.MetricsServiceClient
+}
 
 // Pool is safe for concurrent use.
 type Pool struct {
@@ -70,7 +74,11 @@ func (p *Pool) observeNode(name string, _, record *clusterv1.NodeRecord) {
 	}
 	host := &connection{record: record, httpClient: node.NewRPCClient(p.identity, pki.RoleHost, name)}
 	host.getClient = sync.OnceValue(func() Client {
-		return hostv1connect.NewHostServiceClient(host.httpClient, node.FormatRPCURL(record.ClusterAddress), connect.WithAcceptCompression("gzip", nil, nil))
+		url, noCompression := node.FormatRPCURL(record.ClusterAddress), connect.WithAcceptCompression("gzip", nil, nil)
+		return Client{
+			hostv1connect.NewHostServiceClient(host.httpClient, url, noCompression),
+			telemetryv1connect.NewMetricsServiceClient(host.httpClient, url, noCompression),
+		}
 	})
 	host.lifetime, host.cancel = context.WithCancel(context.Background())
 	p.hosts[name] = host

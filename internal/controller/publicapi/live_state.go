@@ -16,7 +16,9 @@ import (
 	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/internal/controller/deploy"
 	"cirrus.example/cirrus/internal/controller/hostpool"
+	"cirrus.example/cirrus/internal/controller/metricsview"
 	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/model/requestlog"
 )
 
 const (
@@ -179,22 +181,27 @@ func (s *Server) ListLeases(ctx context.Context, request *cirrusv1.ListLeasesReq
 		func(ctx context.Context, _ string, client hostpool.Client) (*connect.Response[hostv1.ListLeasesResponse], error) {
 			return client.ListLeases(ctx, connect.NewRequest(&hostv1.ListLeasesRequest{ServiceKey: record.Key, Limit: maxHostLeaseCount}))
 		})
+	secrets, err := s.Deployer.ReadSecretMatcher(ctx, record)
+	if err != nil {
+		return nil, err
+	}
 	response := &cirrusv1.ListLeasesResponse{UnreachableHosts: unreachable}
 	for host, hostResponse := range hostResponses {
 		response.TotalCount += int32(hostResponse.Msg.TotalCount)
 		for _, lease := range hostResponse.Msg.Leases {
-			var revision string
-			if lease.Revision != 0 {
-				revision = formatRevision(lease.Revision)
-			}
+			requestID, method, path, client := requestlog.Head(lease.Head).Split()
 			response.Leases = append(response.Leases, &cirrusv1.Lease{
 				Id:        strconv.FormatUint(lease.Id, 10),
-				Revision:  revision,
+				Revision:  metricsview.FormatRevision(lease.Revision),
 				Instance:  lease.InstanceId,
 				Host:      host,
 				Owner:     lease.Owner,
 				StartTime: lease.StartTime,
 				Deadline:  lease.Deadline,
+				RequestId: requestID,
+				Method:    method,
+				Path:      redactPath(path, secrets),
+				Client:    client,
 			})
 		}
 	}

@@ -1,6 +1,7 @@
 package publicapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -10,10 +11,12 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/internal/controller/catalog"
 	"cirrus.example/cirrus/internal/controller/hostpool"
-	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/model/retention"
+	"cirrus.example/cirrus/internal/util/redact"
 )
 
 const (
@@ -28,8 +31,10 @@ type logReader struct {
 	server     *Server
 	serviceKey string
 	serviceID  uint64
-	// createTime precedes the first line. It is the Unix epoch once the first revision has been pruned.
-	createTime time.Time
+	// startTime precedes the first requested line. It is the Unix epoch once the first revision has been pruned.
+	startTime  time.Time
+	since      *timestamppb.Timestamp
+	filter     logFilter
 	tailLength int
 	// lastTimes has, by host, the time of the last entry that was read.
 	lastTimes map[string]*timestamppb.Timestamp
@@ -56,9 +61,14 @@ func (s *Server) newLogReader(ctx context.Context, request *cirrusv1.GetLogsRequ
 	if err != nil {
 		return nil, err
 	}
+	filter, err := parseLogFilter(request)
+	if err != nil {
+		return nil, err
+	}
 	tailLength, err := resolveCount("tail", request.Tail, defaultTailLength, maxTailLength)
+	startTime := slices.MaxFunc([]time.Time{getCreateTime(record, record.FirstRevision).AsTime(), request.Since.AsTime()}, time.Time.Compare)
 	return &logReader{
-		server: s, serviceKey: record.Key, serviceID: record.ServiceId, createTime: getCreateTime(record, record.FirstRevision).AsTime(),
+		server: s, serviceKey: record.Key, serviceID: record.ServiceId, startTime: startTime, since: request.Since, filter: filter,
 		tailLength: tailLength, lastTimes: map[string]*timestamppb.Timestamp{}, hasMissedTail: map[string]bool{}, isUnreachable: map[string]bool{},
 	}, err
 }
@@ -92,13 +102,10 @@ func (s *Server) FollowLogs(ctx context.Context, request *cirrusv1.GetLogsReques
 
 func (r *logReader) readTail(ctx context.Context) *cirrusv1.GetLogsResponse {
 	r.tailTime = time.Now()
-	hosts := store.ListLogHosts(r.server.Store.FindShard(r.serviceKey), r.createTime, time.Now())
-	hosts = append(hosts, r.server.Store.ListHostsBeforeRestore(r.createTime, time.Now())...)
-	slices.Sort(hosts)
-	entriesByHost, unreachable := queryHosts(ctx, r.server.Hosts, slices.Compact(hosts),
+	entriesByHost, unreachable := queryHosts(ctx, r.server.Hosts, r.server.listPastHosts(r.serviceKey, r.startTime, retention.Logs),
 		func(ctx context.Context, host string, client hostpool.Client) (entries []*cirrusv1.LogEntry, err error) {
-			request := &hostv1.ReadLogsRequest{ServiceKey: r.serviceKey, ServiceId: r.serviceID, TailLineCount: uint32(r.tailLength)}
-			err = readHostLogs(ctx, host, client, request, func(batch []*cirrusv1.LogEntry) { entries = append(entries, batch...) })
+			request := r.newHostRequest(r.tailLength)
+			err = r.readHostLogs(ctx, host, client, request, func(batch []*cirrusv1.LogEntry) { entries = append(entries, batch...) })
 			return entries, err
 		})
 	var merged []*cirrusv1.LogEntry
@@ -174,7 +181,8 @@ func (r *logReader) followHosts(ctx context.Context, send func(*cirrusv1.GetLogs
 		case batch := <-batches:
 			response = r.applyBatch(batch)
 		}
-		err := errors.Join(r.server.Reauthenticate(ctx), r.checkServiceExists())
+		_, recordError := r.readRecord()
+		err := errors.Join(r.server.Reauthenticate(ctx), recordError)
 		if err == nil && len(response.GetEntries())+len(response.GetUnreachableHosts()) > 0 {
 			err = send(response)
 		}
@@ -184,17 +192,19 @@ func (r *logReader) followHosts(ctx context.Context, send func(*cirrusv1.GetLogs
 	}
 }
 
-func (r *logReader) checkServiceExists() error {
+// readRecord fails once the service has been deleted.
+func (r *logReader) readRecord() (*clusterv1.ServiceRecord, error) {
 	record := r.server.Store.Services.Get(r.serviceKey)
 	if record.GetServiceId() != r.serviceID {
 		record = nil
 	}
-	return catalog.CheckLive(r.serviceKey, record)
+	return record, catalog.CheckLive(r.serviceKey, record)
 }
 
 // startStream returns a context that ends followCheckInterval after the stream's end has been received from batches.
 func (r *logReader) startStream(ctx context.Context, host string, batches chan<- logBatch) context.Context {
-	request := &hostv1.ReadLogsRequest{ServiceKey: r.serviceKey, ServiceId: r.serviceID, Follow: true, Since: r.lastTimes[host], TailLineCount: maxTailLength}
+	request := r.newHostRequest(maxTailLength)
+	request.Follow, request.Since = true, cmp.Or(r.lastTimes[host], r.since)
 	streamContext, finish := context.WithCancel(ctx)
 	sendBatch := func(batch logBatch) {
 		select {
@@ -205,7 +215,7 @@ func (r *logReader) startStream(ctx context.Context, host string, batches chan<-
 	go func() {
 		// After a failure, followHosts starts another stream.
 		_ = r.server.Hosts.Call(streamContext, host, func(callContext context.Context, client hostpool.Client) error {
-			return readHostLogs(callContext, host, client, request, func(entries []*cirrusv1.LogEntry) { sendBatch(logBatch{host: host, entries: entries}) })
+			return r.readHostLogs(callContext, host, client, request, func(entries []*cirrusv1.LogEntry) { sendBatch(logBatch{host: host, entries: entries}) })
 		})
 		sendBatch(logBatch{host: host, isEnd: true})
 		time.AfterFunc(followCheckInterval, finish) // Each batch wakes followHosts, which would otherwise retry at once.
@@ -213,18 +223,42 @@ func (r *logReader) startStream(ctx context.Context, host string, batches chan<-
 	return streamContext
 }
 
-func readHostLogs(ctx context.Context, host string, client hostpool.Client, request *hostv1.ReadLogsRequest, receive func([]*cirrusv1.LogEntry)) error {
-	stream, err := client.ReadLogs(ctx, connect.NewRequest(request))
+func (r *logReader) newHostRequest(tailLength int) *hostv1.ReadLogsRequest {
+	request := &hostv1.ReadLogsRequest{ServiceKey: r.serviceKey, ServiceId: r.serviceID, Since: r.since}
+	if !r.filter.isSelective() {
+		request.TailLineCount = uint32(tailLength)
+	}
+	return request
+}
+
+// readHostLogs passes the matching entries of each message to receive. It may run concurrently.
+func (r *logReader) readHostLogs(ctx context.Context, host string, client hostpool.Client, request *hostv1.ReadLogsRequest, receive func([]*cirrusv1.LogEntry)) error {
+	readLog := client.ReadLogs
+	if r.filter.isRequestLog {
+		readLog = client.ReadRequestLog
+	}
+	stream, err := readLog(ctx, connect.NewRequest(request))
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
+	var secrets *redact.Matcher
+	var secretsRevision uint64 // the last revision when secrets was read
 	for stream.Receive() {
-		var batch []*cirrusv1.LogEntry
-		for _, entry := range stream.Msg().Entries {
-			batch = append(batch, &cirrusv1.LogEntry{Time: entry.Time, Revision: formatRevision(entry.Revision), Instance: entry.InstanceId, Host: host, Text: entry.Text})
+		entries := stream.Msg().Entries
+		if r.filter.isRequestLog && len(entries) > 0 {
+			record, err := r.readRecord()
+			if err != nil {
+				return err
+			}
+			if record.LastRevision != secretsRevision {
+				if secrets, err = r.server.Deployer.ReadSecretMatcher(ctx, record); err != nil {
+					return err
+				}
+				secretsRevision = record.LastRevision
+			}
 		}
-		receive(batch)
+		receive(r.filter.convertEntries(host, entries, secrets))
 	}
 	return stream.Err()
 }

@@ -33,7 +33,7 @@ const (
 	minCompressionSize = 4 << 10
 )
 
-// Server implements the handlers of CirrusService, AdminService and JoinService.
+// Server implements the handlers of the services in package cirrusv1.
 type Server struct {
 	*access.Manager
 	Announcer   *relocation.Announcer
@@ -62,6 +62,9 @@ func (s *Server) Register(mux *http.ServeMux) {
 	_, handler = cirrusv1connect.NewCirrusServiceHandler(s, options, connect.WithReadMaxBytes(maxUploadSize))
 	mux.Handle(cirrusv1connect.CirrusServiceUploadBlobProcedure, s.wrapHandler(limitUploads(handler, maxProjectUploadCount, uploadStallTimeout), access.ScopeAdmin, access.ScopeDeploy))
 	mux.Handle("POST /v1/artifacts", s.wrapHandler(limitUploads(http.HandlerFunc(s.uploadArchive), maxProjectArchiveCount, uploadStallTimeout), access.ScopeAdmin, access.ScopeDeploy))
+	path, handler = cirrusv1connect.NewMetricsServiceHandler(s, options)
+	mux.Handle(path, s.wrapHandler(handler, access.UserScopes...))
+	mux.Handle("GET /v1/metrics", s.wrapHandler(http.HandlerFunc(s.serveScrape), access.UserScopes...))
 	path, handler = cirrusv1connect.NewAdminServiceHandler(s, options)
 	mux.Handle(path, s.wrapHandler(handler, access.ScopeAdmin))
 	path, handler = cirrusv1connect.NewJoinServiceHandler(s, options)

@@ -17,28 +17,28 @@ func SetFormerHosts(shard, previous *clusterv1.ShardRecord, now time.Time) {
 		leaveTimes[name] = now.UnixMilli()
 	}
 	maps.DeleteFunc(leaveTimes, func(name string, leaveTime int64) bool {
-		return slices.Contains(hosts, name) || now.Sub(time.UnixMilli(leaveTime)) > retention.Logs
+		return slices.Contains(hosts, name) || now.Sub(time.UnixMilli(leaveTime)) > retention.Metrics
 	})
 	shard.LeaveTimesUnixMillis = leaveTimes
 }
 
-// ListLogHosts returns the hosts that may have lines which a service of shard wrote after startTime.
-func ListLogHosts(shard *clusterv1.ShardRecord, startTime, now time.Time) []string {
+// ListHostsSince returns the hosts that may have run a service of shard after startTime, which is within retention.Metrics.
+func ListHostsSince(shard *clusterv1.ShardRecord, startTime time.Time) []string {
 	hosts := ListShardHosts(shard)
 	for name, leaveTime := range shard.GetLeaveTimesUnixMillis() {
 		// A controller of an earlier release adds a host without deleting its entry.
-		if leaveTime >= startTime.UnixMilli() && now.Sub(time.UnixMilli(leaveTime)) <= retention.Logs && !slices.Contains(hosts, name) {
+		if leaveTime >= startTime.UnixMilli() && !slices.Contains(hosts, name) {
 			hosts = append(hosts, name)
 		}
 	}
 	return hosts
 }
 
-// ListHostsBeforeRestore returns the hosts that may have lines which a service wrote between startTime and the
+// ListHostsBeforeRestore returns the hosts that may have run a service between startTime and the
 // restore of this cluster. A backup has no shards, so that is every host which joined before the restore.
-func (s *Store) ListHostsBeforeRestore(startTime, now time.Time) (hosts []string) {
+func (s *Store) ListHostsBeforeRestore(startTime time.Time) (hosts []string) {
 	restoreTime := time.UnixMilli(s.Cluster.Get(SingletonKey).GetRestoreTimeUnixMillis())
-	if restoreTime.Before(startTime) || now.Sub(restoreTime) > retention.Logs {
+	if restoreTime.Before(startTime) {
 		return nil
 	}
 	for _, record := range s.Nodes.List() {

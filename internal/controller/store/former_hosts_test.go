@@ -11,7 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/model/retention"
 )
 
-func TestShardRemembersFormerHostsForTheLogRetention(t *testing.T) {
+func TestShardRemembersFormerHostsForTheMetricsRetention(t *testing.T) {
 	startTime := time.Now()
 	var shard *clusterv1.ShardRecord
 	moveShard := func(delay time.Duration, replica string, holders ...string) {
@@ -22,9 +22,10 @@ func TestShardRemembersFormerHostsForTheLogRetention(t *testing.T) {
 	moveShard(0, "a", "holder")
 	moveShard(time.Hour, "b")
 	moveShard(3*time.Hour, "a")
-	require.ElementsMatch(t, []string{"a", "b", "holder"}, store.ListLogHosts(shard, startTime, startTime.Add(retention.Logs)))
-	require.ElementsMatch(t, []string{"a", "b"}, store.ListLogHosts(shard, startTime.Add(2*time.Hour), startTime.Add(retention.Logs)))
-	require.ElementsMatch(t, []string{"a", "b"}, store.ListLogHosts(shard, startTime, startTime.Add(retention.Logs+2*time.Hour)))
-	moveShard(retention.Logs+4*time.Hour, "a")
+	require.ElementsMatch(t, []string{"a", "b", "holder"}, store.ListHostsSince(shard, startTime))
+	require.ElementsMatch(t, []string{"a", "b"}, store.ListHostsSince(shard, startTime.Add(2*time.Hour)))
+	moveShard(retention.Metrics+2*time.Hour, "a")
+	require.ElementsMatch(t, []string{"a", "b"}, store.ListHostsSince(shard, startTime))
+	moveShard(retention.Metrics+4*time.Hour, "a")
 	require.Empty(t, shard.LeaveTimesUnixMillis)
 }

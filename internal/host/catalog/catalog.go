@@ -39,6 +39,7 @@ type Revision struct {
 	Number naming.Revision
 
 	serviceID                   uint64
+	createTimeUnixMillis        int64
 	snapshotKey, artifactDigest [sha256.Size]byte
 	shared                      unique.Handle[sharedFields]
 }
@@ -159,6 +160,7 @@ func convertRevisions(record *clusterv1.ServiceRecord) []Revision {
 		}
 		revisions = append(revisions, Revision{
 			Number: naming.Revision(revision.Revision), serviceID: record.ServiceId, snapshotKey: snapshotKey, artifactDigest: artifactDigest,
+			createTimeUnixMillis: revision.CreateTimeUnixMillis,
 			shared: unique.Make(sharedFields{
 				settings: Settings{
 					MemoryBytes: revision.MemoryBytes, CPUMillicores: int(revision.CpuMillicores), Protocol: revision.Protocol,
@@ -211,6 +213,15 @@ func (c *Catalog) FindRevision(serviceKey string, number naming.Revision) (setti
 		}
 	}
 	return Settings{}, false
+}
+
+// FindIdentity returns the identity of the service with serviceKey, if a retained revision proves that it existed at eventTime.
+func (c *Catalog) FindIdentity(serviceKey string, eventTime time.Time) (identity naming.ServiceIdentity, isFound bool) {
+	revisions, _ := c.FindService(serviceKey)
+	if len(revisions) == 0 || eventTime.UnixMilli() < revisions[0].createTimeUnixMillis {
+		return "", false
+	}
+	return naming.FormatIdentity(serviceKey, revisions[0].serviceID), true
 }
 
 // CountHomeServices returns the number of services whose home is this host.

@@ -54,6 +54,8 @@ type Decision struct {
 	// Deadline is the longest life of the stream, counted from Acquire. The
 	// forwarder enforces it; the queue and wake timeouts are the Admitter's.
 	Deadline time.Duration
+	// LeaseID, in the first Decision, is the key of the request in Server.ListHeads.
+	LeaseID uint64
 }
 
 // Lease is a granted lease, or a position in the queue for one.

@@ -10,6 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/host/forwarder/keepalive"
 	"cirrus.example/cirrus/internal/host/forwarder/privatepath"
 	"cirrus.example/cirrus/internal/host/forwarder/silence"
+	"cirrus.example/cirrus/internal/host/telemetry"
 	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
@@ -43,6 +44,7 @@ type Endpoint struct {
 
 	instance    Instance
 	protocol    Protocol
+	source      telemetry.Source
 	privatePath *privatepath.Matcher // nil unless HidePath has set it
 	reuse       keepalive.Policy
 

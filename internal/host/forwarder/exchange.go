@@ -8,6 +8,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/model/requestlog"
 	"cirrus.example/cirrus/internal/transport/http1"
 	"cirrus.example/cirrus/internal/transport/reactor"
 	"cirrus.example/cirrus/internal/transport/session"
@@ -48,6 +49,7 @@ type exchange struct {
 	deadline  time.Duration // counted from startTime; zero means none
 	holdTime  time.Duration // set if the first decision has no instance
 	charge    quotaCharge
+	record    requestRecord
 
 	clientConnectionID uint64
 	requestBodyBytes   int64 // received from the router
@@ -81,6 +83,7 @@ func (e *exchange) OnAcquire(acquire *session.Acquire) {
 	e.hasCustomDomain = acquire.Domain != ""
 	var decision Decision
 	e.lease, decision = e.router.admitter.Acquire(Request{Acquire: *acquire, Owner: &e.router.owner}, e)
+	e.record.leaseID, e.record.arrivalTime = decision.LeaseID, e.startTime-acquire.Age
 	if decision.Endpoint == nil && decision.Rejection.Code == failure.None {
 		e.holdTime = e.startTime + session.HoldAge - acquire.Age
 		e.holdIfDue()
@@ -223,6 +226,7 @@ func (e *exchange) startRelay(head *session.RequestHead) {
 func (e *exchange) sendRequest(head *session.RequestHead) {
 	e.state = stateRelaying
 	e.lease.MarkDelivered()
+	e.recordDelivery()
 	if head.Framing != session.BodyNone || e.endpoint.protocol == ProtocolH2C {
 		e.connection.prepareForStreaming()
 	}
@@ -250,6 +254,7 @@ func (e *exchange) holdHead(head *session.RequestHead) {
 }
 
 func (e *exchange) OnHead(head *session.RequestHead) {
+	e.record.head = requestlog.ParseHead(head.Text)
 	e.hasRequestEnded = head.Framing == session.BodyNone || head.Framing == session.BodyUpgrade
 	if e.canDeliver() && e.router.backlog.CanStartNow() {
 		e.startRelay(head)
@@ -284,10 +289,12 @@ func (e *exchange) OnWritable() { e.connection.upstream.resumeResponse() }
 func (e *exchange) OnReset(code failure.Code) {
 	switch {
 	case code == failure.HostLost:
+		e.record.outcome = code.String()
 		e.release(OutcomeSessionLost)
 	case e.upload != nil && e.hasRequestEnded:
 		// The client has left after a complete exchange, and the app has yet to read the end of the request.
 	default:
+		e.record.outcome = requestlog.OutcomeClientClosed
 		e.release(OutcomeCanceled)
 	}
 }
@@ -322,6 +329,7 @@ func (e *exchange) forwardHead(head *session.ResponseHead) error {
 	if !head.IsInterim() {
 		e.hasResponse, e.hasErrorStatus = true, head.Status >= http.StatusBadRequest
 		e.endpoint.RecordStatus(head.Status)
+		e.recordResponse(head.Status)
 		e.isAnswerUnreported = true
 		e.startTimer()
 	}

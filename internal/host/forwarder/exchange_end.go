@@ -24,6 +24,7 @@ func (e *exchange) complete(trailers []byte) {
 
 // fail ends an exchange whose request may have reached the app. The client is told cause, if it is not nil.
 func (e *exchange) fail(outcome Outcome, code failure.Code, cause error) {
+	e.record.outcome = code.String()
 	e.release(outcome)
 	e.completeLease()
 	e.sendDeferredLeased()
@@ -108,6 +109,7 @@ func (e *exchange) release(outcome Outcome) {
 			e.endpoint.RecordTimeout(e.connection.detachTimedOut)
 		}
 	}
+	e.recordEnd()
 	e.state = stateFinished
 	e.router.loop.StopTimer(&e.timer)
 	if e.connection != nil && !e.connection.isClosed {
@@ -137,6 +139,7 @@ func (e *exchange) isAbandoned(outcome Outcome) bool {
 
 // answerNotFound ends an exchange that has no app connection.
 func (e *exchange) answerNotFound() {
+	e.recordResponse(http.StatusNotFound)
 	e.release(OutcomeCanceled)
 	e.completeLease()
 	e.sendDeferredLeased()

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/host/telemetry"
 	"cirrus.example/cirrus/internal/transport/reactor"
 	"cirrus.example/cirrus/internal/transport/session"
 	"cirrus.example/cirrus/internal/util/quota"
@@ -37,6 +38,7 @@ type Config struct {
 	Admitter    Admitter
 	LoopCount   int // zero selects one loop for every four CPUs
 	Timeouts    session.Timeouts
+	Recorder    *telemetry.Recorder   // optional
 	Quotas      *Quotas               // optional
 	Logger      *slog.Logger          // optional
 	Registerer  prometheus.Registerer // optional

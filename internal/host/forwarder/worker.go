@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/host/forwarder/backlog"
+	"cirrus.example/cirrus/internal/host/telemetry"
 	"cirrus.example/cirrus/internal/transport/http1"
 	"cirrus.example/cirrus/internal/transport/reactor"
 	"cirrus.example/cirrus/internal/transport/session"
@@ -18,6 +19,7 @@ type worker struct {
 	quotas   *Quotas
 	loop     *reactor.Loop
 	admitter Admitter
+	recorder *telemetry.Recorder // may be nil
 	logger   *slog.Logger
 	timeouts session.Timeouts
 
@@ -56,6 +58,7 @@ func newWorker(loop *reactor.Loop, config Config, idleCount *atomic.Int32, linge
 	return &worker{
 		loop:     loop,
 		admitter: config.Admitter, quotas: config.Quotas,
+		recorder:       config.Recorder,
 		logger:         config.Logger,
 		timeouts:       config.Timeouts,
 		sessions:       map[*routerSession]struct{}{},

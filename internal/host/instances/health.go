@@ -59,6 +59,7 @@ func (s *Shell) monitorHealth(ctx context.Context, i *instance) {
 			return
 		case <-i.process.Exited():
 			s.metrics.crashes.Inc()
+			s.config.Telemetry.CountCrash(i.getSource())
 			if !i.endpoint.HasResponded() {
 				i.suspension.RecordEarlyExit()
 				i.files.Snapshot.HasLastRestoreFailed.Store(true)

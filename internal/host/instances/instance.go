@@ -92,6 +92,7 @@ func (s *Shell) runInstance(ctx context.Context, i *instance) {
 	s.metrics.restores.WithLabelValues(resultReady).Inc()
 	s.metrics.restoreDuration.Observe(restoreDuration.Seconds())
 	s.config.Usage.AddWake(i.serviceIdentity, restoreDuration)
+	defer s.config.Telemetry.TrackInstance(i.getSource())()
 
 	s.monitorHealth(ctx, i)
 	hasExited := s.endProcess(i, i.shutdownTimeout)

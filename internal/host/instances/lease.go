@@ -41,6 +41,7 @@ func (s *Shell) Acquire(request forwarder.Request, waiter forwarder.Waiter) (for
 		s.waiters[decision.Lease] = waiter
 	}
 	result := s.convertDecisionLocked(&decision)
+	result.LeaseID = uint64(decision.Lease)
 	s.unlockCore(now)
 	if decision.Status == gate.Rejected {
 		return nil, result

@@ -6,6 +6,7 @@ import (
 
 	"cirrus.example/cirrus/internal/host/core/gate"
 	"cirrus.example/cirrus/internal/model/failure"
+	servicemetrics "cirrus.example/cirrus/internal/model/metrics"
 )
 
 // Results of a restore that are not failure codes.
@@ -17,6 +18,7 @@ const (
 // metrics has no label for a service, so its size is constant.
 type metrics struct {
 	rejections      *prometheus.CounterVec
+	wakes           *prometheus.CounterVec
 	restores        *prometheus.CounterVec
 	restoreDuration prometheus.Histogram
 	crashes, hangs  prometheus.Counter
@@ -39,6 +41,9 @@ func newMetrics(registerer prometheus.Registerer, getTotals func() gate.Totals) 
 		restores: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "cirrus_host_restores_total", Help: "Restores that have ended.",
 		}, []string{"result"}),
+		wakes: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "cirrus_host_wakes_total", Help: "Instances for whose start a request waited, by where they started from.",
+		}, []string{"kind"}),
 		restoreDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "cirrus_host_restore_duration_seconds",
 			Help:    "Time from the start of a restore until the instance is ready.",
@@ -57,6 +62,9 @@ func newMetrics(registerer prometheus.Registerer, getTotals func() gate.Totals) 
 	// A series that starts at zero lets rate() see its first increase.
 	for _, label := range []string{resultReady, resultCanceled, failure.RestoreFailed.String(), failure.NoCapacity.String()} {
 		result.restores.WithLabelValues(label)
+	}
+	for _, kind := range servicemetrics.WakeKinds {
+		result.wakes.WithLabelValues(string(kind))
 	}
 	for code := failure.ServiceNotFound; code <= failure.Unavailable; code++ {
 		result.rejections.WithLabelValues(code.String())

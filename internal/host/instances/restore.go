@@ -91,6 +91,7 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 		protocol = forwarder.ProtocolH2C
 	}
 	i.endpoint = forwarder.NewEndpoint(i.process, protocol)
+	i.endpoint.SetSource(i.getSource())
 	i.endpoint.HidePath(settings.AfterRestorePath)
 	if err = s.recordSnapshotResult(i, s.completeRestore(ctx, i)); err != nil {
 		// Only the driver knows whether the app has started. If so, it gets its SIGTERM: it may be a resumed instance.
@@ -203,6 +204,7 @@ func (s *Shell) recordRestoreFailure(ctx context.Context, i *instance, err error
 			s.recordStartResult(i, true)
 		}
 		s.metrics.restores.WithLabelValues(code.String()).Inc()
+		s.config.Telemetry.CountFailedStart(i.getSource())
 		err = provision.OmitAppOutput(err)
 		slog.Warn("restore failed", "service", i.serviceKey, "revision", i.revision, "error", err)
 		s.config.Logs.AppendMessage(i.serviceIdentity, i.revision, fmt.Sprintf("cannot restore instance %s: %v", i.name, err))

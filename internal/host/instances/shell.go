@@ -25,6 +25,7 @@ import (
 	"cirrus.example/cirrus/internal/host/logs"
 	"cirrus.example/cirrus/internal/host/provision"
 	"cirrus.example/cirrus/internal/host/suspension"
+	"cirrus.example/cirrus/internal/host/telemetry"
 	"cirrus.example/cirrus/internal/host/usage"
 )
 
@@ -40,6 +41,7 @@ type Config struct {
 	Suspensions *suspension.Manager
 	Logs        *logs.Store
 	Usage       *usage.Meter
+	Telemetry   *telemetry.Recorder
 	Disk        DiskProber // optional
 	// ReadClock returns the time on the clock of the admission deadline.
 	ReadClock func() time.Duration

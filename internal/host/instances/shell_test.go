@@ -29,6 +29,7 @@ import (
 	"cirrus.example/cirrus/internal/host/provision"
 	"cirrus.example/cirrus/internal/host/snapshots"
 	"cirrus.example/cirrus/internal/host/suspension"
+	"cirrus.example/cirrus/internal/host/telemetry"
 	"cirrus.example/cirrus/internal/host/usage"
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/transport/session"
@@ -59,7 +60,8 @@ func newTestShell(t testing.TB, fake *fakedriver.Driver) *Shell {
 	store, storeError := snapshots.Open(snapshots.Config{Directory: t.TempDir(), Verifier: fake, DataKey: dataKey})
 	artifacts, artifactsError := dircache.Open(t.TempDir())
 	logStore, logsError := logs.Open(t.TempDir())
-	require.NoError(t, errors.Join(storeError, artifactsError, logsError))
+	recorder, recorderError := telemetry.Open(t.TempDir())
+	require.NoError(t, errors.Join(storeError, artifactsError, logsError, recorderError))
 	records, start := catalog.New("host"), time.Now()
 	suspensions := suspension.New(suspension.Config{
 		HostName: "host", Driver: fake, Catalog: records, ReadClock: func() time.Duration { return 0 }, SendStartNotice: func(string, string, uint64) {},
@@ -72,6 +74,7 @@ func newTestShell(t testing.TB, fake *fakedriver.Driver) *Shell {
 		}),
 		ReadClock:   func() time.Duration { return time.Since(start) },
 		Suspensions: suspensions,
+		Telemetry:   recorder.Recorder,
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() {

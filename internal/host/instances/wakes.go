@@ -66,6 +66,7 @@ func (s *Shell) recordWake(i *instance, responseTime time.Time) {
 		return // The instance was started ahead of its first request.
 	}
 	parts := i.wake.splitParts(responseTime, i.process.ReadDiskTime())
+	s.countWake(i, parts)
 	s.wakes.mutex.Lock()
 	defer s.wakes.mutex.Unlock()
 	s.wakes.records[s.wakes.totalCount%wakeHistorySize] = &wakeRecord{parts, i.serviceKey, i.serviceIdentity, i.revision, i.wake.startTime.Add(-parts.queue)}

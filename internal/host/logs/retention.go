@@ -33,6 +33,14 @@ func (s *Store) Delete(services []naming.ServiceIdentity) {
 	}
 }
 
+// IsDeleted reports whether Delete has recently removed the log of a service.
+func (s *Store) IsDeleted(service naming.ServiceIdentity) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, isDeleted := s.deleteTimes[service]
+	return isDeleted
+}
+
 // Collect deletes each file for which isGarbage is true.
 func (s *Store) Collect(isGarbage func(service naming.ServiceIdentity, modified time.Time) bool) error {
 	s.mutex.Lock()

@@ -37,6 +37,8 @@ const (
 type Store struct {
 	directory string
 	warnings  rate.Sometimes
+	// isBuffered means that no timer calls Flush after an entry.
+	isBuffered bool
 
 	// flushMutex makes Flush wait for the output that an earlier call has taken.
 	flushMutex sync.Mutex
@@ -70,8 +72,27 @@ func Open(directory string) (*Store, error) {
 	}, nil
 }
 
+// OpenBuffered is Open for a caller that calls Flush periodically. Readers and followers do not wait for that.
+func OpenBuffered(directory string) (*Store, error) {
+	store, err := Open(directory)
+	if err == nil {
+		store.isBuffered = true
+	}
+	return store, err
+}
+
+// FormatCurrentPath returns the file to which Flush appends the entries of a service.
+func (s *Store) FormatCurrentPath(service naming.ServiceIdentity) string {
+	return s.formatPath(service, currentSuffix)
+}
+
 func (s *Store) formatPath(service naming.ServiceIdentity, suffix string) string {
 	return filepath.Join(s.directory, filepath.Base(string(service))+suffix)
+}
+
+// AppendLine adds an entry with the current time. source contains no space, and text is valid UTF-8 without a line feed.
+func (s *Store) AppendLine(service naming.ServiceIdentity, revision naming.Revision, source, text string) {
+	s.appendEncoded(service, appendEntry(nil, Entry{time.Now(), revision, source, text}))
 }
 
 // appendEncoded adds one encoded entry to the log of a service.
@@ -89,7 +110,7 @@ func (s *Store) appendEncoded(service naming.ServiceIdentity, encoded []byte) {
 		default:
 		}
 	}
-	if !s.isFlushScheduled {
+	if !s.isFlushScheduled && !s.isBuffered {
 		s.isFlushScheduled = true
 		time.AfterFunc(flushDelay, s.Flush)
 	}
@@ -138,9 +159,8 @@ func (s *Store) flushService(service naming.ServiceIdentity) error {
 	s.mutex.Lock()
 	unwritten := s.unwritten[service]
 	delete(s.unwritten, service)
-	_, isDeleted := s.deleteTimes[service]
 	s.mutex.Unlock()
-	if unwritten == nil || isDeleted {
+	if unwritten == nil || s.IsDeleted(service) {
 		return nil
 	}
 	output, pending := *unwritten, s.gaps[service]

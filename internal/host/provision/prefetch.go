@@ -47,6 +47,9 @@ func (p *Provisioner) HandleCatalogChange(replicatedKeys []string) {
 	p.enqueuePrefetch(replicatedKeys...)
 	if deleted := p.config.Catalog.TakeDeleted(); len(deleted) > 0 {
 		go p.config.Logs.Delete(deleted)
+		if p.config.DeleteTelemetry != nil {
+			go p.config.DeleteTelemetry(deleted)
+		}
 	}
 	select {
 	case p.catalogChanged <- struct{}{}:

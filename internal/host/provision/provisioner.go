@@ -69,6 +69,8 @@ type Config struct {
 	Checker      ArtifactChecker       // optional
 	Disk         *DiskConfig           // optional
 	Metrics      prometheus.Registerer // optional
+	// DeleteTelemetry, if set, is told of deleted services.
+	DeleteTelemetry func([]naming.ServiceIdentity)
 }
 
 // Provisioner is safe for concurrent use.

@@ -8,3 +8,9 @@ const Logs = 7 * 24 * time.Hour
 
 // RevisionCount is the number of a service's latest revisions that are kept even without traffic.
 const RevisionCount = 10
+
+// The periods for which a host keeps a service's metrics by the minute and by the hour.
+const (
+	MinuteMetrics = 24 * time.Hour
+	Metrics       = 30 * 24 * time.Hour
+)

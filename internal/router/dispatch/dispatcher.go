@@ -18,6 +18,7 @@ import (
 	"cirrus.example/cirrus/internal/router/accesslog"
 	"cirrus.example/cirrus/internal/router/activator"
 	"cirrus.example/cirrus/internal/router/policy"
+	"cirrus.example/cirrus/internal/router/refusals"
 	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/router/routing"
 	"cirrus.example/cirrus/internal/transport/http1"
@@ -31,8 +32,9 @@ const maintenanceInterval = time.Second
 type Config struct {
 	Table  *routing.Table
 	Buffer *activator.Buffer
-	// AccessLog may be nil.
+	// AccessLog and Refusals may be nil.
 	AccessLog *accesslog.Log
+	Refusals  *refusals.Collector
 	Hello     session.Hello
 	// GetHostTLS returns the client configuration that verifies the named host.
 	GetHostTLS func(hostName string) *tls.Config

@@ -9,6 +9,7 @@ import (
 
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/model/naming"
+	"cirrus.example/cirrus/internal/model/requestlog"
 	"cirrus.example/cirrus/internal/router/accesslog"
 	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/router/routing"
@@ -184,8 +185,11 @@ func (e *Exchange) Consume(byteCount int) {
 func (e *Exchange) Cancel() {
 	if e.IsActive() {
 		e.dispatcher.counters.canceledRequests++
+		if !e.isAtInstance() {
+			e.recordRefusal(0, requestlog.OutcomeClientClosed)
+		}
 		e.abandonStream()
-		e.finishExchange("client_closed")
+		e.finishExchange(requestlog.OutcomeClientClosed)
 	}
 }
 
@@ -243,6 +247,10 @@ func (e *Exchange) refuse(code failure.Code) {
 func (e *Exchange) sendRefusal(refusal rewrite.Refusal) {
 	refusal.AdaptToGRPC(e.pending.request.head.Text)
 	e.recordStatus(refusal.Status)
+	// A host records the reset that follows an invalid body.
+	if refusal.Code != failure.ServiceNotFound && (refusal.Code != failure.None || !e.isAtInstance()) {
+		e.recordRefusal(refusal.Status, refusal.Name)
+	}
 	e.finishExchange(refusal.Name).OnRefused(&refusal)
 }
 

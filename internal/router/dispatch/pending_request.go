@@ -1,10 +1,12 @@
 package dispatch
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
 	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/model/naming"
 	"cirrus.example/cirrus/internal/router/policy"
 	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/router/routing"
@@ -37,6 +39,9 @@ type pendingRequest struct {
 	refusalCode failure.Code // Request.Refusal
 	// failureCause is the host's explanation of the stream's reset.
 	failureCause string
+	// chosenRevision is that of the last Leased that had one, even if the request then waited or was rejected.
+	chosenRevision  naming.Revision
+	isWaitingOnHost bool // the stream's last Leased was pending
 
 	reservedSize     int64 // in the activator buffer; zero while the request has a lease
 	isAwaited        bool
@@ -123,6 +128,7 @@ func (p *pendingRequest) sendRequest() {
 func (p *pendingRequest) handleLease(leased *session.Leased) {
 	e, d := p.exchange, p.exchange.dispatcher
 	p.scheduled.HandleLease(leased, e.isPreview)
+	p.chosenRevision, p.isWaitingOnHost = cmp.Or(leased.Revision, p.chosenRevision), leased.IsPending()
 	if !e.isSent && !leased.IsQueued { // A queued request may wait for long, so it stays able to fail over.
 		p.sendRequest()
 	}
@@ -141,7 +147,7 @@ func (p *pendingRequest) handleLease(leased *session.Leased) {
 
 func (p *pendingRequest) handleRejection(rejection *session.Rejection) {
 	e := p.exchange
-	e.isSent = false
+	e.isSent, p.isWaitingOnHost = false, false
 	e.closeStream()
 	service := e.service
 	if p.domain != "" { // The gate also rejects a custom domain that has moved to another service.
@@ -170,7 +176,7 @@ func (p *pendingRequest) handleRejection(rejection *session.Rejection) {
 
 func (p *pendingRequest) moveToService(service string) {
 	p.releaseBuffer()
-	p.exchange.service, p.exchange.revision = service, 0
+	p.exchange.service, p.exchange.revision, p.chosenRevision = service, 0, 0
 	if p.reserveBuffer() {
 		// The wait timeout starts again: the previous service's queue_timeout may have allowed a longer wait than service does.
 		d := p.exchange.dispatcher

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/model/requestlog"
 	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/transport/session"
 )
@@ -51,7 +52,7 @@ func (h *streamHandler) OnCause(cause string) {
 }
 
 func (h *streamHandler) OnEnd(trailers []byte) {
-	(*Exchange)(h).finishExchange("complete").OnResponseEnd(trailers)
+	(*Exchange)(h).finishExchange(requestlog.OutcomeComplete).OnResponseEnd(trailers)
 }
 
 func (h *streamHandler) OnWritable() {
@@ -69,6 +70,7 @@ func (h *streamHandler) OnReset(code failure.Code) {
 		e.dispatcher.counters.recordFailure(code)
 		cause := rewrite.NewRefusal(code)
 		cause.Delivery = failure.DeliveryUnknown
+		e.dispatcher.config.Refusals.RecordAbort(e.service, e.revision, cause.Name)
 		e.finishExchange(cause.Name).OnAborted(&cause)
 	case !e.mayBeDelivered() && code != failure.DeadlineExceeded:
 		e.pending.handleRejection(&session.Rejection{Code: failure.Unavailable, Retry: session.RetryElsewhere})

@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 	"crypto/tls"
+	"iter"
 	"net"
 	"time"
 
@@ -43,6 +44,17 @@ func Serve(loop *reactor.Loop, handshake *Handshake, timeouts Timeouts, handler 
 		return nil, err
 	}
 	return server, nil
+}
+
+// ListHandlers yields the handler of each open stream.
+func (s *Server) ListHandlers() iter.Seq[BodyHandler] {
+	return func(yield func(BodyHandler) bool) {
+		for _, open := range s.streams {
+			if !yield(open.handler) {
+				return
+			}
+		}
+	}
 }
 
 // Drain asks the router to send new streams elsewhere.

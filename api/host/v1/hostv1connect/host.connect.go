@@ -62,6 +62,9 @@ const (
 	HostServiceListInstancesProcedure = "/cirrus.host.v1.HostService/ListInstances"
 	// HostServiceReadLogsProcedure is the fully-qualified name of the HostService's ReadLogs RPC.
 	HostServiceReadLogsProcedure = "/cirrus.host.v1.HostService/ReadLogs"
+	// HostServiceReadRequestLogProcedure is the fully-qualified name of the HostService's
+	// ReadRequestLog RPC.
+	HostServiceReadRequestLogProcedure = "/cirrus.host.v1.HostService/ReadRequestLog"
 	// PeerServiceFetchSnapshotProcedure is the fully-qualified name of the PeerService's FetchSnapshot
 	// RPC.
 	PeerServiceFetchSnapshotProcedure = "/cirrus.host.v1.PeerService/FetchSnapshot"
@@ -97,6 +100,8 @@ type HostServiceClient interface {
 	// ReadLogs sends the stored output of a service without waking it. The first
 	// message is sent at once, even when it has no entries.
 	ReadLogs(context.Context, *connect.Request[v1.ReadLogsRequest]) (*connect.ServerStreamForClient[v1.ReadLogsResponse], error)
+	// ReadRequestLog is ReadLogs for the request log. Package requestlog decodes the texts.
+	ReadRequestLog(context.Context, *connect.Request[v1.ReadLogsRequest]) (*connect.ServerStreamForClient[v1.ReadLogsResponse], error)
 }
 
 // NewHostServiceClient constructs a client for the cirrus.host.v1.HostService service. By default,
@@ -164,6 +169,12 @@ func NewHostServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(hostServiceMethods.ByName("ReadLogs")),
 			connect.WithClientOptions(opts...),
 		),
+		readRequestLog: connect.NewClient[v1.ReadLogsRequest, v1.ReadLogsResponse](
+			httpClient,
+			baseURL+HostServiceReadRequestLogProcedure,
+			connect.WithSchema(hostServiceMethods.ByName("ReadRequestLog")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -178,6 +189,7 @@ type hostServiceClient struct {
 	listLeases         *connect.Client[v1.ListLeasesRequest, v1.ListLeasesResponse]
 	listInstances      *connect.Client[v1.ListInstancesRequest, v1.ListInstancesResponse]
 	readLogs           *connect.Client[v1.ReadLogsRequest, v1.ReadLogsResponse]
+	readRequestLog     *connect.Client[v1.ReadLogsRequest, v1.ReadLogsResponse]
 }
 
 // BuildSnapshot calls cirrus.host.v1.HostService.BuildSnapshot.
@@ -225,6 +237,11 @@ func (c *hostServiceClient) ReadLogs(ctx context.Context, req *connect.Request[v
 	return c.readLogs.CallServerStream(ctx, req)
 }
 
+// ReadRequestLog calls cirrus.host.v1.HostService.ReadRequestLog.
+func (c *hostServiceClient) ReadRequestLog(ctx context.Context, req *connect.Request[v1.ReadLogsRequest]) (*connect.ServerStreamForClient[v1.ReadLogsResponse], error) {
+	return c.readRequestLog.CallServerStream(ctx, req)
+}
+
 // HostServiceHandler is an implementation of the cirrus.host.v1.HostService service.
 type HostServiceHandler interface {
 	// BuildSnapshot makes the snapshot of a BootSpec durable on this host. When
@@ -249,6 +266,8 @@ type HostServiceHandler interface {
 	// ReadLogs sends the stored output of a service without waking it. The first
 	// message is sent at once, even when it has no entries.
 	ReadLogs(context.Context, *connect.Request[v1.ReadLogsRequest], *connect.ServerStream[v1.ReadLogsResponse]) error
+	// ReadRequestLog is ReadLogs for the request log. Package requestlog decodes the texts.
+	ReadRequestLog(context.Context, *connect.Request[v1.ReadLogsRequest], *connect.ServerStream[v1.ReadLogsResponse]) error
 }
 
 // NewHostServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -312,6 +331,12 @@ func NewHostServiceHandler(svc HostServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(hostServiceMethods.ByName("ReadLogs")),
 		connect.WithHandlerOptions(opts...),
 	)
+	hostServiceReadRequestLogHandler := connect.NewServerStreamHandler(
+		HostServiceReadRequestLogProcedure,
+		svc.ReadRequestLog,
+		connect.WithSchema(hostServiceMethods.ByName("ReadRequestLog")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/cirrus.host.v1.HostService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case HostServiceBuildSnapshotProcedure:
@@ -332,6 +357,8 @@ func NewHostServiceHandler(svc HostServiceHandler, opts ...connect.HandlerOption
 			hostServiceListInstancesHandler.ServeHTTP(w, r)
 		case HostServiceReadLogsProcedure:
 			hostServiceReadLogsHandler.ServeHTTP(w, r)
+		case HostServiceReadRequestLogProcedure:
+			hostServiceReadRequestLogHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -375,6 +402,10 @@ func (UnimplementedHostServiceHandler) ListInstances(context.Context, *connect.R
 
 func (UnimplementedHostServiceHandler) ReadLogs(context.Context, *connect.Request[v1.ReadLogsRequest], *connect.ServerStream[v1.ReadLogsResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.host.v1.HostService.ReadLogs is not implemented"))
+}
+
+func (UnimplementedHostServiceHandler) ReadRequestLog(context.Context, *connect.Request[v1.ReadLogsRequest], *connect.ServerStream[v1.ReadLogsResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.host.v1.HostService.ReadRequestLog is not implemented"))
 }
 
 // PeerServiceClient is a client for the cirrus.host.v1.PeerService service.

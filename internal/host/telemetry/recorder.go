@@ -1,0 +1,235 @@
+package telemetry
+
+import (
+	"cmp"
+	"fmt"
+	"sync"
+	"time"
+
+	telemetryv1 "cirrus.example/cirrus/api/telemetry/v1"
+	"cirrus.example/cirrus/internal/host/logs"
+	"cirrus.example/cirrus/internal/model/metrics"
+	"cirrus.example/cirrus/internal/model/naming"
+	"cirrus.example/cirrus/internal/model/requestlog"
+)
+
+// maxLinesPerFlush limits a service's successful requests in the log, and separately its
+// failed ones, so that neither displaces the other. Metrics count every request.
+const maxLinesPerFlush = 250
+
+// noInstance is the source of a request that reached none.
+const noInstance = "-"
+
+// Source is what an event belongs to.
+type Source struct {
+	Service  naming.ServiceIdentity
+	Revision naming.Revision
+}
+
+// activity is what a service has done since the last flush.
+type activity struct {
+	rows                metrics.Table
+	lastGapUnixSeconds  int64
+	successes, failures lineBudget
+}
+
+type lineBudget struct{ loggedCount, omittedCount uint64 }
+
+func (b *lineBudget) takeLine() (isLogged bool) {
+	if isLogged = b.loggedCount < maxLinesPerFlush; isLogged {
+		b.loggedCount++
+	} else {
+		b.omittedCount++
+	}
+	return isLogged
+}
+
+// instanceGroup is the running instances of one revision.
+type instanceGroup struct {
+	count        uint32
+	meteredUntil time.Time
+}
+
+// Recorder counts events in memory. Its methods never wait for I/O, and are safe for concurrent use.
+type Recorder struct {
+	requestLog *logs.Store
+
+	mutex      sync.Mutex
+	activities map[naming.ServiceIdentity]*activity
+	instances  map[Source]instanceGroup
+}
+
+func newRecorder(requestLog *logs.Store) *Recorder {
+	return &Recorder{
+		requestLog: requestLog,
+		activities: map[naming.ServiceIdentity]*activity{},
+		instances:  map[Source]instanceGroup{},
+	}
+}
+
+func (r *Recorder) ensureActivityLocked(service naming.ServiceIdentity) *activity {
+	found := r.activities[service]
+	if found == nil {
+		found = &activity{rows: metrics.Table{}}
+		r.activities[service] = found
+	}
+	return found
+}
+
+func (r *Recorder) ensureRowLocked(source Source, now time.Time) *telemetryv1.Counts {
+	key := metrics.NewRowKey(now.Unix(), time.Minute, uint64(source.Revision))
+	return r.ensureActivityLocked(source.Service).rows.EnsureRow(key)
+}
+
+func (r *Recorder) updateRow(source Source, update func(*telemetryv1.Counts)) {
+	now := time.Now()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	update(r.ensureRowLocked(source, now))
+}
+
+// CountResponse counts an app's final response head, which came latency after the request's arrival at the router.
+func (r *Recorder) CountResponse(source Source, status int, latency time.Duration) {
+	r.updateRow(source, func(counts *telemetryv1.Counts) { metrics.AddResponse(counts, status, latency) })
+}
+
+// CountCancellation counts a delivered request whose client left before the response.
+func (r *Recorder) CountCancellation(source Source) {
+	r.updateRow(source, func(counts *telemetryv1.Counts) { counts.CanceledCount++ })
+}
+
+// CountWake counts the start of an instance for which a request waited.
+func (r *Recorder) CountWake(source Source, kind metrics.WakeKind, duration time.Duration) {
+	r.updateRow(source, func(counts *telemetryv1.Counts) { metrics.AddWake(counts, kind, duration) })
+}
+
+// CountCrash counts an instance that exited without being stopped.
+func (r *Recorder) CountCrash(source Source) {
+	r.updateRow(source, func(counts *telemetryv1.Counts) { counts.CrashCount++ })
+}
+
+// CountFailedStart counts an instance that never became ready.
+func (r *Recorder) CountFailedStart(source Source) {
+	r.updateRow(source, func(counts *telemetryv1.Counts) { counts.FailedStartCount++ })
+}
+
+// TrackInstance counts an instance as running until end is called, once.
+func (r *Recorder) TrackInstance(source Source) (end func()) {
+	r.changeInstanceCount(source, 1)
+	return func() { r.changeInstanceCount(source, -1) }
+}
+
+func (r *Recorder) changeInstanceCount(source Source, delta int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.meterInstancesLocked(source, delta, time.Now())
+}
+
+// meterInstancesLocked adds the instance time up to now, and then changes the number of instances by delta.
+func (r *Recorder) meterInstancesLocked(source Source, delta int, now time.Time) {
+	group, counts := r.instances[source], r.ensureRowLocked(source, now)
+	if group.count > 0 {
+		elapsed := now.Sub(group.meteredUntil) * time.Duration(group.count)
+		counts.InstanceMillis += uint64(elapsed.Round(time.Millisecond).Milliseconds())
+	}
+	newCount := uint32(int(group.count) + delta)
+	counts.PeakInstanceCount = max(counts.PeakInstanceCount, group.count, newCount)
+	if newCount == 0 {
+		delete(r.instances, source)
+	} else {
+		r.instances[source] = instanceGroup{newCount, now}
+	}
+}
+
+// LogRequest adds a request that has just ended to the request log, unless the service is over maxLinesPerFlush.
+// It sets line.StartTime.
+func (r *Recorder) LogRequest(source Source, instance string, line *requestlog.Line) {
+	if r.takeLine(source.Service, line.IsFailure()) {
+		line.StartTime = time.Now().Add(-line.Duration)
+		r.requestLog.AppendLine(source.Service, source.Revision, instance, line.Encode())
+	}
+}
+
+func (r *Recorder) takeLine(service naming.ServiceIdentity, isFailure bool) (isLogged bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if isFailure {
+		return r.ensureActivityLocked(service).failures.takeLine()
+	}
+	return r.ensureActivityLocked(service).successes.takeLine()
+}
+
+// AddRefusals adds a router's report on service.
+func (r *Recorder) AddRefusals(service naming.ServiceIdentity, report *telemetryv1.ServiceRefusals) {
+	r.mutex.Lock()
+	target := r.ensureActivityLocked(service)
+	for _, row := range report.Rows {
+		target.rows.AddRow(row, time.Minute)
+	}
+	target.failures.omittedCount += report.OmittedLineCount
+	r.mutex.Unlock()
+	r.recordGap(service, report.LastGapUnixSeconds)
+	for _, line := range report.Lines {
+		if r.takeLine(service, true) {
+			r.requestLog.AppendLine(service, naming.Revision(line.Revision), cmp.Or(line.InstanceId, noInstance), line.Text)
+		}
+	}
+}
+
+// recordGap notes that counts of service from unixSeconds are lost.
+func (r *Recorder) recordGap(service naming.ServiceIdentity, unixSeconds int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	target := r.ensureActivityLocked(service)
+	target.lastGapUnixSeconds = max(target.lastGapUnixSeconds, unixSeconds)
+}
+
+// logOmissions adds a notice to the request log if it lacks requests of service that no earlier notice has counted.
+func (r *Recorder) logOmissions(service naming.ServiceIdentity) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if found := r.activities[service]; found != nil {
+		r.logOmissionsOf(service, found)
+	}
+}
+
+// logOmissionsOf needs exclusive access to source.
+func (r *Recorder) logOmissionsOf(service naming.ServiceIdentity, source *activity) {
+	if source.successes.omittedCount+source.failures.omittedCount > 0 {
+		r.requestLog.AppendLine(service, 0, logs.PlatformSource, fmt.Sprintf(
+			"sampling: omitted %d successful and %d failed requests, which the metrics count",
+			source.successes.omittedCount, source.failures.omittedCount))
+		source.successes.omittedCount, source.failures.omittedCount = 0, 0
+	}
+}
+
+// takeActivities returns everything since its last call. Nothing remains of a service without an instance.
+func (r *Recorder) takeActivities() map[naming.ServiceIdentity]*activity {
+	r.mutex.Lock()
+	now := time.Now()
+	for source := range r.instances {
+		r.meterInstancesLocked(source, 0, now)
+	}
+	taken := r.activities
+	r.activities = map[naming.ServiceIdentity]*activity{}
+	r.mutex.Unlock()
+	for service, source := range taken {
+		r.logOmissionsOf(service, source)
+	}
+	return taken
+}
+
+// copyActivity returns the rows and the last gap that takeActivities would return for service.
+func (r *Recorder) copyActivity(service naming.ServiceIdentity) ([]*telemetryv1.Row, int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	found := r.activities[service]
+	if found == nil {
+		return nil, 0
+	}
+	copied := metrics.Table{}
+	for key, counts := range found.rows {
+		metrics.MergeSequential(copied.EnsureRow(key), counts)
+	}
+	return copied.ListRows(), found.lastGapUnixSeconds
+}

@@ -1,0 +1,128 @@
+// Package requestlog defines what tenants are shown of a request, and its encoding in a request log.
+package requestlog
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// The outcomes that are no value of Cirrus-Error.
+const (
+	OutcomeComplete     = "complete"
+	OutcomeClientClosed = "client_closed"
+)
+
+// The limits on the values that a client chooses.
+const (
+	maxMethodLength = 32
+	maxPathLength   = 256
+	maxClientLength = 128
+)
+
+// TruncationMark ends a value that was over its limit.
+const TruncationMark = "…"
+
+// Head is "ID METHOD PATH CLIENT" in valid UTF-8. It is one string, so that a request costs one allocation.
+type Head string
+
+// ParseHead copies the values from a request head that a router has rewritten for the app.
+// It omits the query, which often carries credentials.
+func ParseHead(text []byte) Head {
+	requestLine, _, _ := bytes.Cut(text, []byte("\r"))
+	method, target, _ := bytes.Cut(requestLine, []byte(" "))
+	if end := bytes.IndexAny(target, "?# "); end >= 0 {
+		target = target[:end]
+	}
+	head := append(make([]byte, 0, 512), findValue(text, "\nCirrus-Request-Id: ")...)
+	head = appendTruncated(append(head, ' '), method, maxMethodLength)
+	head = appendTruncated(append(head, ' '), target, maxPathLength)
+	head = appendTruncated(append(head, ' '), findValue(text, "\nX-Forwarded-For: "), maxClientLength)
+	return Head(strings.ToValidUTF8(string(head), "\uFFFD"))
+}
+
+// findValue is for the fields that a router sets, of which it forwards no copy from the client.
+func findValue(text []byte, prefix string) []byte {
+	_, rest, _ := bytes.Cut(text, []byte(prefix))
+	value, _, _ := bytes.Cut(rest, []byte("\r"))
+	return value
+}
+
+func appendTruncated(output, value []byte, maxLength int) []byte {
+	if len(value) > maxLength {
+		return append(append(output, value[:maxLength]...), TruncationMark...)
+	}
+	return append(output, value...)
+}
+
+// Split returns the values. client is that of X-Forwarded-For.
+func (h Head) Split() (id, method, path, client string) {
+	id, rest, _ := strings.Cut(string(h), " ")
+	method, rest, _ = strings.Cut(rest, " ")
+	path, client, _ = strings.Cut(rest, " ")
+	return id, method, path, client
+}
+
+// Line is a request that has ended. The log entry around it has the revision and the instance.
+type Line struct {
+	// Head is stored without its client.
+	Head      Head
+	StartTime time.Time
+	// Status is zero without a response.
+	Status int
+	// Outcome is OutcomeComplete, OutcomeClientClosed or a value of Cirrus-Error.
+	Outcome               string
+	Duration, Queue, Wake time.Duration
+}
+
+// IsFailure reports whether the request got no response, a 5xx, a refusal or an abort.
+func (l *Line) IsFailure() bool {
+	return l.Status == 0 || l.Status >= 500 || l.Outcome != OutcomeComplete && l.Outcome != OutcomeClientClosed
+}
+
+const (
+	formatVersion = "q1"
+	fieldCount    = 10
+)
+
+// Encode returns "q1 START STATUS DURATION QUEUE WAKE OUTCOME ID METHOD PATH", with times in
+// microseconds. A later release may append fields.
+func (l *Line) Encode() string {
+	text := append(make([]byte, 0, 512), formatVersion...)
+	for _, number := range [...]int64{
+		l.StartTime.UnixMicro(), int64(l.Status), l.Duration.Microseconds(), l.Queue.Microseconds(), l.Wake.Microseconds(),
+	} {
+		text = strconv.AppendInt(append(text, ' '), number, 10)
+	}
+	id, method, path, _ := l.Head.Split()
+	for _, value := range [...]string{l.Outcome, id, method, path} {
+		text = append(append(text, ' '), value...)
+	}
+	return string(text)
+}
+
+// Decode is the inverse of Line.Encode.
+func Decode(text string) (Line, error) {
+	fields := strings.Split(text, " ")
+	if len(fields) < fieldCount || fields[0] != formatVersion {
+		return Line{}, fmt.Errorf("request line %.20q does not have the format %s", text, formatVersion)
+	}
+	var numbers [5]int64
+	for index := range numbers {
+		var err error
+		if numbers[index], err = strconv.ParseInt(fields[1+index], 10, 64); err != nil {
+			return Line{}, fmt.Errorf("decode request line: %w", err)
+		}
+	}
+	return Line{
+		StartTime: time.UnixMicro(numbers[0]),
+		Status:    int(numbers[1]),
+		Duration:  time.Duration(numbers[2]) * time.Microsecond,
+		Queue:     time.Duration(numbers[3]) * time.Microsecond,
+		Wake:      time.Duration(numbers[4]) * time.Microsecond,
+		Outcome:   fields[6],
+		Head:      Head(strings.Join(fields[7:fieldCount], " ") + " "),
+	}, nil
+}
