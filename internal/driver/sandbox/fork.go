@@ -53,7 +53,7 @@ func (p *Pool) forkSandbox(ctx context.Context, s *slot, use sandboxUse) (*Sandb
 func (p *Pool) buildForkPrograms() {
 	p.recycleProgram = buildForkProgram(useForRestore, nil)
 	for use := range p.firstPrograms {
-		p.firstPrograms[use] = buildForkProgram(sandboxUse(use), func(program *syscallvm.Program) { addSysctls(program, p.config.IsPrivileged) })
+		p.firstPrograms[use] = buildForkProgram(sandboxUse(use), addSysctls)
 	}
 }
 
@@ -66,6 +66,7 @@ func buildForkProgram(use sandboxUse, addSlotSteps func(*syscallvm.Program)) *sy
 		program.Call("create a process group", unix.SYS_SETPGID, 0, 0)
 		addMountProc(program, "/proc")
 		addReplaceProcFiles(program)
+		addMountTerminals(program)
 		addMountScratch(program)
 		if addSlotSteps != nil {
 			addSlotSteps(program)

@@ -19,6 +19,9 @@ const ScratchBytes = 256 << 20
 
 const scratchInodes = 65536
 
+// maxTerminalCount bounds one sandbox's share of the machine's kernel.pty.max.
+const maxTerminalCount = 64
+
 // Directories in the root of the scratch filesystem, which the app cannot reach.
 const (
 	upperDirectory     = "upper"
@@ -28,6 +31,11 @@ const (
 
 func addMountProc(program *syscallvm.Program, target string) {
 	program.Call(stepMountProc, unix.SYS_MOUNT, "proc", target, "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, 0)
+}
+
+func addMountTerminals(program *syscallvm.Program) {
+	options := fmt.Sprintf("ptmxmode=666,mode=620,max=%d", maxTerminalCount)
+	program.Call(stepMountTerminals, unix.SYS_MOUNT, "devpts", rootfs.TerminalDirectory, "devpts", unix.MS_NOSUID|unix.MS_NOEXEC, options)
 }
 
 func addSetMountAttributes(program *syscallvm.Program, directory any, path string, flags, attributes int) {

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/linux/userns"
 	"cirrus.example/cirrus/internal/driver/sandbox/artifactfs"
 	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
 	"cirrus.example/cirrus/internal/driver/sandbox/egress"
@@ -61,6 +62,7 @@ type Pool struct {
 	artifacts          *artifactfs.Filesystem // nil if sandboxes read artifacts directly
 	stopEgressWatchdog func()                 // nil without Config.Proxy
 	access             namespaceAccess
+	idAllocator        *userns.Allocator            // nil on an unprivileged host
 	firstPrograms      [useCount]*syscallvm.Program // create a slot's first sandbox
 	recycleProgram     *syscallvm.Program           // creates each later one
 	permits            *permits
@@ -117,6 +119,10 @@ func NewPool(config Config) (*Pool, error) {
 	p.context, p.cancel = context.WithCancel(context.Background())
 	if config.IsPrivileged {
 		p.access = directAccess{}
+		if p.idAllocator, err = userns.OpenAllocator(userns.LockPath); err != nil {
+			p.Close()
+			return nil, err
+		}
 	}
 	if err := supervisor.recordIdentity(config.IdentityPath); err != nil {
 		p.Close()
@@ -258,6 +264,9 @@ func (p *Pool) close() {
 	}
 	p.supervisor.close()
 	p.slots.Wait()
+	if p.idAllocator != nil {
+		p.idAllocator.Close()
+	}
 	var closing sync.WaitGroup // Each waits for its own sentinel.
 	if p.artifacts != nil {
 		closing.Go(p.artifacts.Close)

@@ -20,6 +20,7 @@ const (
 	stepIsolateMounts          = "make the mount namespace private"
 	stepPivotRoot              = "pivot to the sandbox root"
 	stepMountProc              = "mount procfs"
+	stepMountTerminals         = "mount devpts"
 	stepMountOverlay           = "mount the overlay of the app's directory"
 	stepMapOwners              = "create an ID-mapped mount"
 )
@@ -35,6 +36,7 @@ var remedies = []struct{ step, remedy string }{
 	{stepIsolateMounts, appArmorRemedy + "; " + containerRemedy},
 	{stepPivotRoot, "the machine's root must not be an initramfs"},
 	{stepMountProc, "no part of /proc may be hidden by another mount; " + containerRemedy},
+	{stepMountTerminals, "the kernel needs CONFIG_UNIX98_PTYS"},
 	{stepMountOverlay, "run modprobe overlay, on Linux 5.19 or later"},
 	{stepMapOwners, "put the data directory on ext4, XFS or Btrfs, on Linux 5.19 or later"},
 	{"time namespace", "the kernel needs CONFIG_TIME_NS and a positive sysctl user.max_time_namespaces"},

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"cirrus.example/cirrus/internal/driver/linux/userns"
 	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
 	"cirrus.example/cirrus/internal/driver/sandbox/egress"
 	"cirrus.example/cirrus/internal/driver/sandbox/seccomp"
@@ -39,6 +40,8 @@ type slot struct {
 	slotParentPID int // in the host's namespace; a pidfd would cost a descriptor
 	// slotParentStartTime tells the slot parent from a process that has its pid after its death.
 	slotParentStartTime int
+	ids                 userns.Range // zero on an unprivileged host
+	releaseIDs          func()
 	group               *cgroup.Group    // nil if the host cannot use cgroups
 	endpoint            *egress.Endpoint // nil if the kernel cannot proxy outbound traffic
 	isUsed              bool             // a sandbox has been created in it; only the first may boot an app
@@ -53,8 +56,17 @@ func (p *Pool) createSlot(ctx context.Context) (*slot, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &slot{slotParent: slotParent}
-	for _, step := range []func(context.Context, *Config) error{s.createOuterUserNamespace, s.createNamespaces, s.joinCgroup, s.restrictSlotParent} {
+	s := &slot{slotParent: slotParent, releaseIDs: func() {}}
+	if p.idAllocator != nil {
+		if s.ids, err = p.idAllocator.AllocateRange(); err != nil {
+			slotParent.Close()
+			return nil, err
+		}
+		s.releaseIDs = func() { p.idAllocator.ReleaseRange(s.ids) }
+	}
+	for _, step := range []func(context.Context, *Config) error{
+		s.createOuterUserNamespace, s.createInnerNamespaces, s.configureNetwork, s.joinCgroup, s.restrictSlotParent,
+	} {
 		if err := step(ctx, &p.config); err != nil {
 			return nil, errors.Join(err, s.destroy())
 		}
@@ -66,10 +78,8 @@ func (s *slot) formatProcPath(name string) string {
 	return "/proc/" + strconv.Itoa(s.slotParentPID) + "/" + name
 }
 
-func (s *slot) createNamespaces(ctx context.Context, config *Config) error {
+func (s *slot) configureNetwork(ctx context.Context, config *Config) error {
 	program := syscallvm.NewProgram()
-	addBecomeAppUser(program)
-	program.Call(stepCreateNetworkNamespace, unix.SYS_UNSHARE, unix.CLONE_NEWNET)
 	addSocket := func(family, socketType, protocol int) syscallvm.Value {
 		return program.CallResult("create a socket", unix.SYS_SOCKET, family, socketType, protocol)
 	}
@@ -145,13 +155,9 @@ func (s *slot) restrictSlotParent(ctx context.Context, _ *Config) error {
 // addSysctls configures the slot's namespaces from its first sandbox, which has
 // its own procfs. In a shared one, each lookup would scan the entries of the same
 // name of every other slot, under one machine-wide lock (journal 023).
-func addSysctls(program *syscallvm.Program, isPrivileged bool) {
+func addSysctls(program *syscallvm.Program) {
 	addWriteFile(program, "/proc/sys/user/max_user_namespaces", "0")
-	if isPrivileged {
-		// These count against the namespace's creator too, which all slots share.
-		addWriteFile(program, "/proc/sys/user/max_inotify_instances", "8")
-		addWriteFile(program, "/proc/sys/user/max_inotify_watches", "8192")
-	}
+	addWriteFile(program, "/proc/sys/net/ipv4/ip_unprivileged_port_start", "0") // as in a container
 	// Loopback has no latency to cover, and the default maximum lets each stalled stream hold 10 MiB.
 	addWriteFile(program, "/proc/sys/net/ipv4/tcp_rmem", "4096 131072 524288")
 	addWriteFile(program, "/proc/sys/net/ipv4/tcp_wmem", "4096 16384 262144")
@@ -253,6 +259,7 @@ func (s *slot) destroy() error {
 		slotParent.waitForExit(slotParentExitTimeout)
 		unix.Close(int(slotParent))
 	}
+	s.releaseIDs()
 	if s.guard != nil {
 		s.guard.Close()
 	}

@@ -29,7 +29,7 @@ func (s *Sandbox) runAsSandboxUser(run func() error) error {
 	if !s.pool.config.IsPrivileged {
 		return run()
 	}
-	return runWithFileOwner(firstUserID+s.slot.slotParentPID, run)
+	return runWithFileOwner(int(s.slot.ids), run)
 }
 
 // runWithFileOwner calls run on a thread whose filesystem user and group ID is ownerID.

@@ -9,19 +9,16 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
+	"cirrus.example/cirrus/internal/driver/linux/userns"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
 
-// A slot's user has three IDs: its own on the host, 0 in an outer user namespace,
-// and rootfs.UserID in an inner one, where the app runs. The outer namespace is the
-// ID mapping that makes the slot's user the owner of layers, which root owns on disk.
-// The slots of an unprivileged host share the watchdog's namespace as their outer one.
-
-// firstUserID plus the slot parent's pid is a slot's user and group ID on a privileged
-// host, which is unique even among the hosts of one machine. The range is above
-// those that systemd and shadow-utils allocate.
-const firstUserID = 0x7000_0000
+// A slot has two nested user namespaces, and apps run in the inner one. The slot parent is user 0 of the outer one
+// and userns.DefaultID of the inner one. So a mount with the outer ID mapping gives that user the files that root owns
+// on the host's disk, and one with the inner mapping shows the owners that an image names.
+//
+// On a privileged host both namespaces map a userns.Range. The slots of an
+// unprivileged host have one ID, and share the watchdog's namespace as their outer one.
 
 var idMapFiles = []string{"uid_map", "gid_map"}
 
@@ -32,7 +29,14 @@ func (s *slot) createOuterUserNamespace(ctx context.Context, config *Config) err
 	// If the whole machine runs out of memory, an instance is killed before the host.
 	addWriteFile(program, "/proc/self/oom_score_adj", "1000")
 	if config.IsPrivileged {
+		// The kernel charges per-user quotas, such as inotify instances, to a namespace's
+		// creator. With root as the creator, all slots and the host would share one quota.
+		const secureNoSetUIDFixup = 1 << 2 // keeps the capabilities; the new namespace resets it
+		program.Call("set securebits", unix.SYS_PRCTL, unix.PR_SET_SECUREBITS, secureNoSetUIDFixup)
+		program.Call("set the group ID", unix.SYS_SETRESGID, s.ids, s.ids, s.ids)
+		program.Call("set the user ID", unix.SYS_SETRESUID, s.ids, s.ids, s.ids)
 		program.Call(stepCreateUserNamespace, unix.SYS_UNSHARE, unix.CLONE_NEWUSER)
+		program.Call("regain ownership of /proc/self", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 1)
 	}
 	addTransfer(program, addOpenOwnPidfd(program))
 	descriptors, err := s.slotParent.Run(ctx, program)
@@ -46,23 +50,53 @@ func (s *slot) createOuterUserNamespace(ctx context.Context, config *Config) err
 		return err
 	}
 	for _, name := range idMapFiles {
-		if err := os.WriteFile(s.formatProcPath(name), fmt.Appendf(nil, "0 %d 1", firstUserID+s.slotParentPID), 0); err != nil {
+		if err := os.WriteFile(s.formatProcPath(name), []byte(s.ids.FormatOuterMap()), 0); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// addBecomeAppUser moves the slot parent to the inner user namespace, where it has every capability.
-func addBecomeAppUser(program *syscallvm.Program) {
-	program.Call("set the group ID", unix.SYS_SETRESGID, 0, 0, 0)
-	program.Call("set the user ID", unix.SYS_SETRESUID, 0, 0, 0)
-	program.Call("regain ownership of /proc/self", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 1)
+// createInnerNamespaces moves the slot parent to the inner user namespace, where it has every capability, and to a
+// network namespace. The latter precedes the ID mapping, because user 0 would otherwise own the
+// files in /proc/net, and could change their modes for the slot's next tenant.
+func (s *slot) createInnerNamespaces(ctx context.Context, config *Config) error {
+	program := syscallvm.NewProgram()
 	program.Call(stepCreateUserNamespace, unix.SYS_UNSHARE, unix.CLONE_NEWUSER)
-	addWriteFile(program, "/proc/self/setgroups", "deny")
-	for _, name := range idMapFiles {
-		addWriteFile(program, "/proc/self/"+name, fmt.Sprintf("%d 0 1", rootfs.UserID))
+	program.Call(stepCreateNetworkNamespace, unix.SYS_UNSHARE, unix.CLONE_NEWNET)
+	if !config.IsPrivileged {
+		addWriteFile(program, "/proc/self/setgroups", "deny")
+		for _, name := range idMapFiles {
+			addWriteFile(program, "/proc/self/"+name, fmt.Sprintf("%d 0 1", userns.DefaultID))
+		}
+		_, err := s.slotParent.Run(ctx, program)
+		return err
 	}
+	// Only a process that stays in the outer namespace may map more than one ID. The supervisor reaps it.
+	mapWriter, err := s.slotParent.Fork(syscallvm.NewForkProgram(unix.CLONE_PARENT, nil, nil))
+	if err != nil {
+		return err
+	}
+	defer mapWriter.Close()
+	if _, err := s.slotParent.Run(ctx, program); err != nil {
+		return err
+	}
+	return s.writeInnerIDMaps(ctx, mapWriter)
+}
+
+func (s *slot) writeInnerIDMaps(ctx context.Context, mapWriter *syscallvm.Channel) error {
+	procDirectory, err := unix.Open(s.formatProcPath(""), unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return fmt.Errorf("open the slot parent's directory in /proc: %w", err)
+	}
+	defer unix.Close(procDirectory)
+	program := syscallvm.NewProgram()
+	program.Call("enter the slot parent's directory in /proc", unix.SYS_FCHDIR, syscallvm.Received(0))
+	for _, name := range idMapFiles {
+		addWriteFile(program, name, userns.FormatInnerMap())
+	}
+	_, err = mapWriter.Run(ctx, program, procDirectory)
+	return explainFirstReply(err)
 }
 
 func (s *slot) openOuterUserNamespace() (int, error) {

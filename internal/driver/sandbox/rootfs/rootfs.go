@@ -16,26 +16,24 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"cirrus.example/cirrus/internal/driver/linux/userns"
 	"cirrus.example/cirrus/internal/model/systemfiles"
 	"cirrus.example/cirrus/internal/util/inplace"
 )
 
 // Paths and names inside a sandbox.
 const (
-	AppDirectory     = "/app"
-	ScratchDirectory = "/tmp"
-	Hostname         = "cirrus"
+	AppDirectory      = "/app"
+	ScratchDirectory  = "/tmp"
+	TerminalDirectory = "/dev/pts"
+	Hostname          = "cirrus"
 )
 
-// UserID is the user and group ID of an app inside its sandbox. It is not 0,
-// because servers that start as root expect to be able to change their user.
-const UserID = 1000
-
-var devices = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/urandom"}
+var devices = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/urandom", "/dev/tty"}
 
 var generatedFiles = map[string][]byte{
-	"/etc/passwd":        fmt.Appendf(nil, "root:x:0:0::/:/bin/false\napp:x:%[1]d:%[1]d::%s:/bin/sh\nnobody:x:65534:65534::/:/bin/false\n", UserID, ScratchDirectory),
-	"/etc/group":         fmt.Appendf(nil, "root:x:0:\napp:x:%d:\nnogroup:x:65534:\n", UserID),
+	"/etc/passwd":        fmt.Appendf(nil, "root:x:0:0::/:/bin/false\napp:x:%[1]d:%[1]d::%s:/bin/sh\nnobody:x:65534:65534::/:/bin/false\n", userns.DefaultID, ScratchDirectory),
+	"/etc/group":         fmt.Appendf(nil, "root:x:0:\napp:x:%d:\nnogroup:x:65534:\n", userns.DefaultID),
 	"/etc/hostname":      []byte(Hostname + "\n"),
 	"/etc/hosts":         []byte("127.0.0.1 localhost " + Hostname + "\n"),
 	"/etc/nsswitch.conf": []byte("passwd: files\ngroup: files\nhosts: files dns\n"),
@@ -43,6 +41,7 @@ var generatedFiles = map[string][]byte{
 
 var symlinks = map[string]string{
 	"/dev/fd":     "/proc/self/fd",
+	"/dev/ptmx":   "pts/ptmx",
 	"/dev/stdin":  "/proc/self/fd/0",
 	"/dev/stdout": "/proc/self/fd/1",
 	"/dev/stderr": "/proc/self/fd/2",
@@ -69,7 +68,7 @@ var GeneratedTime = time.Unix(1, 0)
 // It reuses the entries of an earlier root, which no sandbox may still use, so it needs no free block for them.
 func Build(directory string, extraFiles map[string][]byte, suffixes map[string]string) (bindPaths []string, err error) {
 	root := &builder{directory: directory, suffixes: suffixes, addedPaths: map[string]bool{}}
-	for _, path := range []string{AppDirectory, ScratchDirectory, "/proc"} {
+	for _, path := range []string{AppDirectory, ScratchDirectory, TerminalDirectory, "/proc"} {
 		root.addDirectory(path)
 	}
 	for _, path := range systemfiles.Directories {
@@ -89,6 +88,13 @@ func Build(directory string, extraFiles map[string][]byte, suffixes map[string]s
 	for _, pattern := range systemfiles.ConfigurationPatterns {
 		paths, _ := filepath.Glob(pattern) // fails only for a malformed pattern
 		for _, path := range paths {
+			root.copyTree(path)
+		}
+	}
+	packagedPaths, err := listPackagedFiles(packageStatusPath, "/etc")
+	root.recordError(err)
+	for _, path := range packagedPaths {
+		if _, isGenerated := generatedFiles[path]; !isGenerated && !root.addedPaths[path] {
 			root.copyTree(path)
 		}
 	}
@@ -198,11 +204,12 @@ func (b *builder) copyDevice(path string) bool {
 	}
 	b.recordError(os.Chmod(location, 0o666))
 	device, err := os.Open(location)
-	if err != nil {
+	if err == nil {
+		b.recordError(device.Close())
+	} else if !errors.Is(err, unix.ENXIO) { // the error of /dev/tty for a process without a terminal
 		b.recordError(os.Remove(location))
 		return false
 	}
-	b.recordError(device.Close())
 	return true
 }
 

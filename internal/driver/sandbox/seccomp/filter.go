@@ -106,6 +106,11 @@ func buildSocketOptionRules() block {
 	return slices.Concat(block{loadArgument(1)}, matchAny([]uint32{unix.IPPROTO_IPV6}, ipv6Rules), allow)
 }
 
+// buildIoctlRules keeps the kernel's line disciplines, other than the default, out of reach of a pseudoterminal.
+func buildIoctlRules() block {
+	return slices.Concat(block{loadArgument(1)}, matchAny([]uint32{unix.TIOCSETD}, returnErrno(unix.EPERM)), allow)
+}
+
 func buildFilter() block {
 	return slices.Concat(
 		block{loadArchitecture, bpf.JumpIf{Cond: bpf.JumpEqual, Val: unix.AUDIT_ARCH_X86_64, SkipTrue: 1}},
@@ -114,6 +119,7 @@ func buildFilter() block {
 		returnErrno(unix.ENOSYS),
 		matchAny([]uint32{unix.SYS_SOCKET, unix.SYS_SOCKETPAIR}, buildSocketRules()),
 		matchAny([]uint32{unix.SYS_SETSOCKOPT}, buildSocketOptionRules()),
+		matchAny([]uint32{unix.SYS_IOCTL}, buildIoctlRules()),
 		matchAny(forbiddenCalls, returnErrno(unix.EPERM)),
 		matchAny(unavailableCalls, returnErrno(unix.ENOSYS)),
 		// The CPU numbers that an app sees are not the host's, so pinning succeeds without effect.

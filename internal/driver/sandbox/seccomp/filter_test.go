@@ -36,6 +36,7 @@ func TestFilterVerdicts(t *testing.T) {
 		require.Equal(t, unix.ENOSYS, runFilter(unix.AUDIT_ARCH_I386, number, [3]uint32{unix.AF_UNIX}))
 		require.Equal(t, unix.ENOSYS, runFilter(unix.AUDIT_ARCH_X86_64, number|1<<30, [3]uint32{unix.AF_UNIX}), "x32")
 	}
+	require.Equal(t, unix.EPERM, runFilter(unix.AUDIT_ARCH_X86_64, unix.SYS_IOCTL, [3]uint32{0, unix.TIOCSETD}))
 	for socket, expected := range map[[3]uint32]unix.Errno{
 		{unix.AF_INET, unix.SOCK_STREAM | unix.SOCK_CLOEXEC, 0}:      0,
 		{unix.AF_INET6, unix.SOCK_DGRAM, unix.IPPROTO_UDP}:           0,

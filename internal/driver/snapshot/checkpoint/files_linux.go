@@ -36,6 +36,8 @@ func (s *saver) saveFile(index int, inherited map[int]int) (err error) {
 		err = s.savePipe(index)
 	case !strings.HasPrefix(open.path, "/"):
 		err = s.saveAnonymousFile(open, file)
+	case fileType == unix.S_IFCHR && isTerminal(open.status.Rdev):
+		err = newUnsupportedError("an open terminal")
 	case fileType == unix.S_IFLNK, strings.HasPrefix(open.path, "/proc/") && strings.Contains(open.path, "/fdinfo/"):
 		err = newUnsupportedError("a descriptor of a symbolic link or of an fdinfo file")
 	case !open.deleted:

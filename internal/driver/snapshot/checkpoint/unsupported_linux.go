@@ -30,6 +30,12 @@ func checkDatabaseFile(open *openFile, flags int) error {
 	return nil
 }
 
+// isTerminal takes the number of a character device. Opening its path again would not give the same terminal.
+func isTerminal(device uint64) bool {
+	const alternateTerminalMajor, pseudoterminalMajor = 5, 136 // the first is that of /dev/tty and /dev/ptmx
+	return unix.Major(device) == alternateTerminalMajor || unix.Major(device) == pseudoterminalMajor
+}
+
 // checkExtendedAttributes ignores the labels that a security module gives to every file.
 func checkExtendedAttributes(file *os.File, sandboxPath string) error {
 	size, err := unix.Flistxattr(int(file.Fd()), nil)
