@@ -151,7 +151,7 @@ func (t *Tracker) recordExit(pid int, status unix.WaitStatus, exitTime time.Time
 	delete(t.processes, pid)
 	delete(t.inspections.processes, ended)
 	t.hasRecordedExit = true
-	if ended == nil || status == 0 {
+	if ended == nil || status != unknownStatus && !status.Signaled() {
 		return
 	}
 	for watch := range t.watches {
@@ -243,3 +243,22 @@ func (t *Tracker) isTracked(pid int) bool {
 	return t.processes[pid] != nil
 }
 
+// RecordFailure is the guard.FailureObserver of the app. It blocks briefly.
+func (t *Tracker) RecordFailure(threadID int, stopOtherThreads func() error) {
+	t.mutex.Lock()
+	watches := slices.Collect(maps.Keys(t.watches))
+	t.mutex.Unlock()
+	if len(watches) == 0 {
+		return
+	}
+	writer, err := inspectWriter(threadID, t.app.Port)
+	watches = slices.DeleteFunc(watches, func(watch *Watch) bool { return err == nil && !writer.ports[watch.client.Port()] })
+	mayStillWrite := len(watches) > 0 && (err != nil || writer.hasOtherThreads) && stopOtherThreads() != nil
+	for _, watch := range watches {
+		if mayStillWrite {
+			watch.raiseCrashOffset(anyOffset)
+		} else {
+			watch.raiseCrashOffset(watch.readWrittenBytes())
+		}
+	}
+}

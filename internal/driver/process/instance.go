@@ -82,6 +82,7 @@ func (i *instance) startMonitoring() {
 }
 
 func (i *instance) stopMonitoring() {
+	i.sandbox.SetFailureObserver(nil)
 	i.crashes.Close()
 	i.sockets.Close()
 }

@@ -87,6 +87,7 @@ func (i *instance) trackCrashes(monitor *crashwatch.Monitor) {
 	}
 	i.sockets = i.sandbox.NewSocketInspector()
 	i.crashes = crashwatch.NewTracker(monitor, crashwatch.App{InitPID: initPID, Port: appPort, ReadSocketState: i.readSocketState})
+	i.sandbox.SetFailureObserver(i.crashes.RecordFailure)
 }
 
 func (i *instance) readSocketState(client netip.AddrPort) (sockdiag.State, error) {

@@ -57,3 +57,7 @@ func (i *SocketInspector) Close() {
 	}
 }
 
+// SetFailureObserver is guard.Guard.SetFailureObserver. It lasts until the next call for the sandbox's slot.
+func (s *Sandbox) SetFailureObserver(observe func(threadID int, stopOtherThreads func() error)) {
+	s.slot.guard.SetFailureObserver(observe)
+}

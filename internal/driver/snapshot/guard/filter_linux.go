@@ -40,6 +40,7 @@ func assembleFilter() ([]byte, error) {
 	for index, advice := range guardedAdvice {
 		instructions = append(instructions, bpf.JumpIf{Val: advice, SkipTrue: count - uint8(index)})
 	}
+	instructions = append(listExitInstructions(), instructions...)
 	raw, err := bpf.Assemble(append(instructions,
 		bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW},
 		bpf.LoadAbsolute{Off: addressHighOffset, Size: 4},

@@ -36,6 +36,8 @@ type Guard struct {
 	budget   *rate.Limiter
 	machine  atomic.Pointer[Machine]
 
+	failureObserver atomic.Pointer[FailureObserver]
+
 	mutex               sync.Mutex // held from the receipt of a call until its completion
 	lastReservingThread uint32
 	callers             callerCache
@@ -126,6 +128,14 @@ func (g *Guard) serveNextCall(listener uintptr) (events int16) {
 	call := &blockedCall{listener: listener, callers: &g.callers}
 	// The ioctl fails if a signal has interrupted the app's call.
 	if events&unix.POLLIN == 0 || issueRequest(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call.notification)) != nil {
+		return events
+	}
+	if call.number == unix.SYS_EXIT_GROUP {
+		g.reportFailure(call)
+		return events
+	}
+	if call.number == unix.SYS_EXIT {
+		call.handleThreadExit()
 		return events
 	}
 	if call.isMachineQuery() {
