@@ -104,6 +104,9 @@ func (p printer) printNewRevision(result *cirrusv1.DeployResponse, verb, url str
 	if result.GetWakeDuration() != nil {
 		p.printProgress("wake time: " + formatMilliseconds(result.GetWakeDuration().AsDuration()) + " ms in one trial")
 	}
+	for _, warning := range result.GetWarnings() {
+		p.printWarning(warning)
+	}
 	return p.printLine(result, "%s %s %s at %s", verb, result.GetService(), result.GetRevision(), url)
 }
 

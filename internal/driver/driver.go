@@ -18,9 +18,9 @@ type Driver interface {
 	// is a valid file name.
 	CompatibilityClass() string
 
-	// BuildSnapshot boots the app, waits until it is ready and quiescent, sends
-	// the warm-up requests and chooses the start mode. It writes the snapshot to
-	// spec.OutputPath and tests one instance. A failure caused by the app is a *BuildError.
+	// BuildSnapshot boots the app, waits until it is ready and quiescent, and sends
+	// the warm-up requests. It writes the snapshot to spec.OutputPath, with the app's
+	// memory only in the mode StartClone. A failure caused by the app is a *BuildError.
 	BuildSnapshot(ctx context.Context, spec BuildSpec) error
 
 	// OpenSnapshot reads the whole file at path and verifies its version, class
@@ -173,8 +173,8 @@ type BuildSpec struct {
 	ReadinessPath string
 	// WarmupPaths are requested with GET, in order, before the checkpoint.
 	WarmupPaths []string
-	// AfterRestorePath, if set, is requested with POST after every restore and
-	// before any other request. A status of 400 or above fails the restore.
+	// AfterRestorePath, if set, is requested with POST in each new instance, before any
+	// client's request, and not after a resume. A status of 400 or above fails the start.
 	AfterRestorePath string
 	// UsesH2C sends those requests as HTTP/2 without TLS, and not as HTTP/1.1.
 	UsesH2C bool
@@ -187,15 +187,16 @@ type BuildSpec struct {
 	IsAwaited bool
 	// StartMode is StartAuto if empty. With StartClone, state that cannot be saved fails the build.
 	StartMode StartMode
-	// BootReason, if set, is the StartDecision.Reason for the mode StartBoot.
-	BootReason string
-	// OfferInstance, if set, may be called in the mode StartBoot with an instance that has
+	// OfferInstance, if set, may be called in any mode but StartClone with an instance that has
 	// had only the requests in this spec. The build stops it unless the call suspends it.
 	OfferInstance func(Suspender, RestoreSpec)
 
 	Log LogSink // optional
 	// OnWakeMeasured, if set, gets the duration of a trial wake. The last call applies to the snapshot.
 	OnWakeMeasured func(time.Duration)
+	// OnWarning, if set, is called at most once, with a trial's failure that does not fail the build.
+	// The text can contain secrets.
+	OnWarning func(message string)
 }
 
 // RestoreSpec describes the instance to start.

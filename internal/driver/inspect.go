@@ -14,10 +14,6 @@ type Inspector interface {
 	// EndWake may be called once, at the app's first response.
 	EndWake()
 
-	// RecordUnavailableStart reports that the app's first response had the status 503. Later
-	// instances of its snapshot then get more time to load before their first request.
-	RecordUnavailableStart()
-
 	// ReadDiskTime returns the time that the instance has waited for reads of its snapshot. It does not block.
 	ReadDiskTime() time.Duration
 

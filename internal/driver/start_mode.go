@@ -6,7 +6,7 @@ import "time"
 type StartMode string
 
 const (
-	// StartAuto selects StartClone if a clone behaves like a booted instance, and StartBoot otherwise.
+	// StartAuto is StartBoot, and the build also tests whether the app can be suspended.
 	StartAuto StartMode = "auto"
 	// StartClone restores every instance from the processes that the build saved.
 	StartClone StartMode = "clone"
@@ -14,16 +14,14 @@ const (
 	StartBoot StartMode = "boot"
 )
 
-// StartDecision is the mode that a build chose, which is never StartAuto.
+// StartDecision describes how the instances of a snapshot start.
 type StartDecision struct {
+	// Mode is never StartAuto.
 	Mode StartMode `json:"mode"`
 	// Reason can quote text that the app chose, including secrets.
 	Reason string `json:"reason"`
 	// FailsAfterSleep means that the app misbehaved in a trial of a long sleep.
 	FailsAfterSleep bool `json:"-"`
-	// NeedsHookAtEachWake means that the app boots although it has no connection, and has an after-restore path.
-	// Its clones would get that request at each wake, and a resumed instance would not.
-	NeedsHookAtEachWake bool `json:"-"`
 	// BootTimeout bounds the boot of an instance. It is zero in the mode StartClone.
 	BootTimeout time.Duration `json:"-"`
 }

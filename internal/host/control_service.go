@@ -80,6 +80,7 @@ func (s *controlService) prepareSnapshot(ctx context.Context, request snapshotRe
 		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("spec is required"))
 	}
 	var wakeDuration atomic.Pointer[durationpb.Duration]
+	var warning atomic.Pointer[string]
 	filesRequest := provision.Request{
 		ServiceKey:     request.GetServiceKey(),
 		Revision:       naming.Revision(request.GetRevision()),
@@ -88,6 +89,7 @@ func (s *controlService) prepareSnapshot(ctx context.Context, request snapshotRe
 		Spec:           spec,
 		Sources:        request.GetSources(),
 		OnWakeMeasured: func(measured time.Duration) { wakeDuration.Store(durationpb.New(measured)) },
+		OnWarning:      func(message string) { warning.Store(&message) },
 	}
 	if build, isBuild := request.(*hostv1.BuildSnapshotRequest); isBuild {
 		filesRequest.OfferInstance = s.suspensions.NewBuildCallback(build)
@@ -105,6 +107,9 @@ func (s *controlService) prepareSnapshot(ctx context.Context, request snapshotRe
 	files.Snapshot.Touch()
 	start := provision.DescribeStart(files.Snapshot)
 	start.WakeDuration = wakeDuration.Load()
+	if message := warning.Load(); message != nil {
+		start.Warnings = []string{*message}
+	}
 	_, isBuild := request.(*hostv1.BuildSnapshotRequest)
 	start.IsOutdated = isBuild && spec.ChecksSystemFiles && !files.HasBooted && s.driver.IsOutdated(files.Snapshot.Snapshot)
 	return &hostv1.BuildSnapshotResponse{

@@ -52,6 +52,12 @@ func TestExamplesStayCorrectUnderLoadOnAnotherHost(t *testing.T) {
 				example.verifyFeature(t, cluster)
 			}
 			verifyPlacement()
+
+			// With the default mode, the first request resumes the instance of the deploy.
+			cluster.RunCommand(t, "update", service, "--start-mode=auto")
+			suspension := cluster.GetStatus(t, service).GetSuspension()
+			require.True(t, suspension.GetIsSuspended(), suspension.GetReason())
+			verifyCatalogUnderLoad(t, cluster.NewHTTPClient())
 		})
 	}
 }

@@ -49,7 +49,7 @@ func waitForLogEntries(t *testing.T, cluster *harness.Cluster, text string) (ent
 	return entries
 }
 
-// deployAndDrainBuilder deploys an app on a new cluster and drains the host that
+// deployAndDrainBuilder deploys an app with --start-mode clone on a new cluster and drains the host that
 // took its snapshot. verifyPlacement requires that the app runs on other
 // hosts and has not booted again.
 func deployAndDrainBuilder(t *testing.T, arguments ...string) (cluster *harness.Cluster, verifyPlacement func()) {

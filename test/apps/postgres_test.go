@@ -28,7 +28,7 @@ func TestAppsThatUsePostgresDuringBoot(t *testing.T) {
 	const secretFlag = "--secret=DATABASE_URL=postgres://app@" + sandboxtest.RemoteAddress + "/postgres"
 	cluster.RunCommand(t, "deploy", service, buildApp(t, "examples/postgres", installCommand+" --offline"),
 		"--idle-timeout=10ms", "--suspend=never", secretFlag)
-	require.Equal(t, "the app has an open connection to "+sandboxtest.RemoteAddress+":5432", cluster.GetStatus(t, service).Revision.StartModeReason)
+	require.Equal(t, "boot", cluster.GetStatus(t, service).Revision.StartMode)
 
 	earlierBackends := waitForLogEntries(t, cluster, "booted")[0].GetText()
 	for range 10 {

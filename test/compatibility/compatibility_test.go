@@ -44,18 +44,19 @@ type testCase struct {
 }
 
 var testCases = []testCase{
-	{"express", "clone", nil},
-	{"nextjs", "clone", nil},
-	{"django", "clone", nil},
-	{"fastapi", "clone", nil},
-	{"java", "clone", nil},
-	{"go", "clone", nil},
+	{"express", "boot", nil},
+	{"nextjs", "boot", nil},
+	{"django", "boot", nil},
+	{"fastapi", "boot", nil},
+	{"java", "boot", nil},
+	{"go", "boot", nil},
 	{"bun", "boot", nil},
 	{"rust", "boot", nil},
 	{"php", "boot", nil},
 
-	{"nextjs-rendered", "clone", []string{"--warmup=/?seed=0"}},
-	// The probe draws random values, so it selects "boot" unless the mode is forced.
+	{"nextjs-rendered", "clone", []string{"--warmup=/?seed=0", forceClone}},
+	{"fastapi-forced", "clone", []string{forceClone}},
+	// The probe draws random values.
 	{"express-warm", "boot", []string{warmProbe}},
 	{"nextjs-warm", "boot", []string{warmProbe}},
 	{"express-warm-forced", "clone", []string{warmProbe, forceClone}},
@@ -72,7 +73,7 @@ var testCases = []testCase{
 	{"java-pool", "boot", []string{postgres}},
 	{"go-pool", "boot", []string{postgres}},
 	{"php-persistent", "boot", []string{postgres}},
-	{"django-lazy", "clone", []string{postgres}},
+	{"django-lazy", "clone", []string{postgres, forceClone}},
 	{"django-connected", "boot", []string{postgres, warmQuery}},
 }
 

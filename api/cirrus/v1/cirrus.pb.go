@@ -343,13 +343,13 @@ type Settings struct {
 	// Time between SIGTERM and SIGKILL when an instance is stopped.
 	ShutdownTimeout *durationpb.Duration `protobuf:"bytes,40,opt,name=shutdown_timeout,json=shutdownTimeout,proto3" json:"shutdown_timeout,omitempty"`
 	// "clone" restores every instance from one snapshot, and "boot" runs the command
-	// for each. "auto" clones only where the app behaves as it would after a boot.
+	// for each. "auto" is "boot", but by default suspends the last idle instance.
 	StartMode *string `protobuf:"bytes,20,opt,name=start_mode,json=startMode,proto3,oneof" json:"start_mode,omitempty"`
 	// Lets the project's services with equal files and settings use one snapshot,
-	// and so the same values generated during boot.
+	// and so, if start_mode is "clone", the same values generated during boot.
 	ShareSnapshot *bool `protobuf:"varint,21,opt,name=share_snapshot,json=shareSnapshot,proto3,oneof" json:"share_snapshot,omitempty"`
 	// Whether the last idle instance is saved and later resumed: "always", "never", or
-	// "auto", which does so if start_mode is "auto" and that shortens the next wake or avoids a costly exit.
+	// "auto", which does so if start_mode is "auto".
 	Suspend       *string `protobuf:"bytes,22,opt,name=suspend,proto3,oneof" json:"suspend,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -807,7 +807,9 @@ type DeployResponse struct {
 	StartMode       string `protobuf:"bytes,5,opt,name=start_mode,json=startMode,proto3" json:"start_mode,omitempty"`
 	StartModeReason string `protobuf:"bytes,6,opt,name=start_mode_reason,json=startModeReason,proto3" json:"start_mode_reason,omitempty"`
 	// The duration of one trial wake. Absent if the revision reuses a snapshot, or its trial got no response.
-	WakeDuration  *durationpb.Duration `protobuf:"bytes,7,opt,name=wake_duration,json=wakeDuration,proto3" json:"wake_duration,omitempty"`
+	WakeDuration *durationpb.Duration `protobuf:"bytes,7,opt,name=wake_duration,json=wakeDuration,proto3" json:"wake_duration,omitempty"`
+	// Failures of the deploy's trial instances that did not fail it, such as a response with status 500.
+	Warnings      []string `protobuf:"bytes,40,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -894,6 +896,13 @@ func (x *DeployResponse) GetStartModeReason() string {
 func (x *DeployResponse) GetWakeDuration() *durationpb.Duration {
 	if x != nil {
 		return x.WakeDuration
+	}
+	return nil
+}
+
+func (x *DeployResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
 	}
 	return nil
 }
@@ -3435,7 +3444,7 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"J\n" +
 	"\x0eConfigFileKeys\x12\x1c\n" +
 	"\tvariables\x18\x01 \x03(\tR\tvariables\x12\x1a\n" +
-	"\bsettings\x18\x02 \x03(\tR\bsettings\"\xaf\x02\n" +
+	"\bsettings\x18\x02 \x03(\tR\bsettings\"\xcb\x02\n" +
 	"\x0eDeployResponse\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\tR\brevision\x12\x10\n" +
@@ -3447,7 +3456,8 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\n" +
 	"start_mode\x18\x05 \x01(\tR\tstartMode\x12*\n" +
 	"\x11start_mode_reason\x18\x06 \x01(\tR\x0fstartModeReason\x12>\n" +
-	"\rwake_duration\x18\a \x01(\v2\x19.google.protobuf.DurationR\fwakeDuration\"n\n" +
+	"\rwake_duration\x18\a \x01(\v2\x19.google.protobuf.DurationR\fwakeDuration\x12\x1a\n" +
+	"\bwarnings\x18( \x03(\tR\bwarnings\"n\n" +
 	"\vDeployEvent\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x121\n" +

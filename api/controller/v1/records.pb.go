@@ -46,7 +46,9 @@ type RevisionSpec struct {
 	StartMode       string `protobuf:"bytes,21,opt,name=start_mode,json=startMode,proto3" json:"start_mode,omitempty"`
 	StartModeReason string `protobuf:"bytes,22,opt,name=start_mode_reason,json=startModeReason,proto3" json:"start_mode_reason,omitempty"`
 	// See cirrus.v1.DeployResponse.wake_duration.
-	WakeNanos     int64 `protobuf:"varint,30,opt,name=wake_nanos,json=wakeNanos,proto3" json:"wake_nanos,omitempty"`
+	WakeNanos int64 `protobuf:"varint,30,opt,name=wake_nanos,json=wakeNanos,proto3" json:"wake_nanos,omitempty"`
+	// See cirrus.v1.DeployResponse.warnings.
+	BuildWarnings []string `protobuf:"bytes,35,rep,name=build_warnings,json=buildWarnings,proto3" json:"build_warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +165,13 @@ func (x *RevisionSpec) GetWakeNanos() int64 {
 		return x.WakeNanos
 	}
 	return 0
+}
+
+func (x *RevisionSpec) GetBuildWarnings() []string {
+	if x != nil {
+		return x.BuildWarnings
+	}
+	return nil
 }
 
 // SpecBlock stores the specs of 16 consecutive revisions of a service. Key: SERVICE_KEY/(REVISION div 16).
@@ -1095,7 +1104,7 @@ var File_controller_v1_records_proto protoreflect.FileDescriptor
 
 const file_controller_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1bcontroller/v1/records.proto\x12\x14cirrus.controller.v1\x1a\x15cirrus/v1/admin.proto\x1a\x16cirrus/v1/cirrus.proto\"\xb1\x06\n" +
+	"\x1bcontroller/v1/records.proto\x12\x14cirrus.controller.v1\x1a\x15cirrus/v1/admin.proto\x1a\x16cirrus/v1/cirrus.proto\"\xd8\x06\n" +
 	"\fRevisionSpec\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12'\n" +
 	"\x0fartifact_digest\x18\x02 \x01(\tR\x0eartifactDigest\x12\x18\n" +
@@ -1111,7 +1120,8 @@ const file_controller_v1_records_proto_rawDesc = "" +
 	"start_mode\x18\x15 \x01(\tR\tstartMode\x12*\n" +
 	"\x11start_mode_reason\x18\x16 \x01(\tR\x0fstartModeReason\x12\x1d\n" +
 	"\n" +
-	"wake_nanos\x18\x1e \x01(\x03R\twakeNanos\x1a6\n" +
+	"wake_nanos\x18\x1e \x01(\x03R\twakeNanos\x12%\n" +
+	"\x0ebuild_warnings\x18# \x03(\tR\rbuildWarnings\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a@\n" +

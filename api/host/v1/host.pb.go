@@ -162,8 +162,8 @@ type BootSpec struct {
 	BootTimeout *durationpb.Duration `protobuf:"bytes,12,opt,name=boot_timeout,json=bootTimeout,proto3" json:"boot_timeout,omitempty"`
 	// "auto", "clone" or "boot".
 	StartMode string `protobuf:"bytes,20,opt,name=start_mode,json=startMode,proto3" json:"start_mode,omitempty"`
-	// With the start_mode "boot", the reason for which an earlier build chose that
-	// mode. It is not part of snapshot_key.
+	// Controllers send the setting "auto" as the start_mode "boot" with this field set, because hosts
+	// of earlier releases may clone for "auto". It is not part of snapshot_key.
 	BootReason string `protobuf:"bytes,21,opt,name=boot_reason,json=bootReason,proto3" json:"boot_reason,omitempty"`
 	// See cirrus.controller.v1.RevisionSpec.
 	SnapshotScope string `protobuf:"bytes,22,opt,name=snapshot_scope,json=snapshotScope,proto3" json:"snapshot_scope,omitempty"`
@@ -342,10 +342,12 @@ type StartDecision struct {
 	// "clone" or "boot".
 	Mode   string `protobuf:"bytes,1,opt,name=mode,proto3" json:"mode,omitempty"`
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	// Only BuildSnapshot sets these two. wake_duration is that of a trial, if the call made the snapshot.
+	// Only BuildSnapshot sets these three. wake_duration is that of a trial, if the call made the snapshot.
 	WakeDuration *durationpb.Duration `protobuf:"bytes,30,opt,name=wake_duration,json=wakeDuration,proto3" json:"wake_duration,omitempty"`
 	// The snapshot existed, and system files of the host have changed since it was made.
 	IsOutdated bool `protobuf:"varint,31,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
+	// Failures of the build's trials that did not fail it.
+	Warnings []string `protobuf:"bytes,32,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// Set only by DescribeSnapshot.
 	Suspension    *Suspension `protobuf:"bytes,3,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -408,6 +410,13 @@ func (x *StartDecision) GetIsOutdated() bool {
 		return x.IsOutdated
 	}
 	return false
+}
+
+func (x *StartDecision) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
 }
 
 func (x *StartDecision) GetSuspension() *Suspension {
@@ -2171,13 +2180,14 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a@\n" +
 	"\x12SealedSecretsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xd8\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xf4\x01\n" +
 	"\rStartDecision\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12>\n" +
 	"\rwake_duration\x18\x1e \x01(\v2\x19.google.protobuf.DurationR\fwakeDuration\x12\x1f\n" +
 	"\vis_outdated\x18\x1f \x01(\bR\n" +
-	"isOutdated\x12:\n" +
+	"isOutdated\x12\x1a\n" +
+	"\bwarnings\x18  \x03(\tR\bwarnings\x12:\n" +
 	"\n" +
 	"suspension\x18\x03 \x01(\v2\x1a.cirrus.host.v1.SuspensionR\n" +
 	"suspension\"\x8a\x01\n" +

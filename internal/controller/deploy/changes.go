@@ -64,6 +64,7 @@ func (d *Deployer) Deploy(ctx context.Context, key string, request *cirrusv1.Dep
 		}
 		spec.StartMode, spec.StartModeReason = start.GetMode(), start.GetReason()
 		spec.WakeNanos = int64(start.GetWakeDuration().AsDuration())
+		spec.BuildWarnings = start.GetWarnings()
 		if request.NoTraffic {
 			a.record.PreviewRevisions = append(a.record.PreviewRevisions, revision)
 		} else {
@@ -220,6 +221,9 @@ func (d *Deployer) ReadSpec(ctx context.Context, record *clusterv1.ServiceRecord
 	settings := newDefaultSettings()
 	overrideSettings(settings, spec.Settings)
 	spec.Settings = settings
+	if settings.GetStartMode() == startModeAuto && spec.StartMode == startModeClone { // Earlier releases cloned in that mode.
+		spec.StartMode, spec.StartModeReason = startModeBoot, autoBootReason
+	}
 	return initializeSpec(spec, revision), nil
 }
 
@@ -247,9 +251,5 @@ func (d *Deployer) ReadBootSpec(ctx context.Context, record *clusterv1.ServiceRe
 	}
 	// The encoding that the key hashes may differ between versions of this program.
 	boot.SnapshotKey = retained.SnapshotKey
-	if spec.StartMode == startModeBoot {
-		// A rebuild can miss the hazard, for example a connection while the database is down.
-		boot.StartMode, boot.BootReason = startModeBoot, spec.StartModeReason
-	}
 	return boot, nil
 }

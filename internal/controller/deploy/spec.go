@@ -137,6 +137,9 @@ func (d *Deployer) buildBootSpec(record *clusterv1.ServiceRecord, spec *controll
 	hash, err := d.hashMessage(boot)
 	boot.SnapshotKey, boot.SealedSecrets, boot.BootTimeout = hex.EncodeToString(hash), spec.SealedSecrets, spec.Settings.BootTimeout
 	boot.ServiceId = record.ServiceId
+	if boot.StartMode == startModeAuto {
+		boot.StartMode, boot.BootReason = startModeBoot, autoBootReason
+	}
 	return boot, err
 }
 

@@ -25,6 +25,8 @@ const (
 	startModeClone = "clone"
 	startModeBoot  = "boot"
 
+	autoBootReason = "start_mode is auto"
+
 	describeSnapshotTimeout = time.Second
 
 	// sharedScopePrefix precedes the generation of a project's scope. Generation 0 is the empty scope.
@@ -38,7 +40,7 @@ func checkStartMode(mode string) error {
 	return nil
 }
 
-// resetForcedCloning keeps other files, or another command, from inheriting a start_mode that skips the safety checks.
+// resetForcedCloning keeps other files, or another command, from inheriting a start_mode that only their author can know to be safe.
 func resetForcedCloning(a *attempt, base *controllerv1.RevisionSpec, request *cirrusv1.DeployRequest) {
 	changesFiles := request.ArtifactDigest != "" && request.ArtifactDigest != base.ArtifactDigest
 	changesCommand := len(request.Command) > 0 && !slices.Equal(request.Command, base.Command)

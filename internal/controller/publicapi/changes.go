@@ -53,7 +53,7 @@ func (s *Server) describeResult(ctx context.Context, key string, revision uint64
 	spec, _ := s.Store.Specs.Read(ctx, store.FormatSpecKey(key, revision)) // The change is acknowledged even without its start mode.
 	result := &cirrusv1.DeployResponse{
 		Service: name, Revision: formatRevision(revision), Url: s.formatURL(key, 0), PreviewUrl: s.formatURL(key, revision),
-		StartMode: spec.GetStartMode(), StartModeReason: spec.GetStartModeReason(),
+		StartMode: spec.GetStartMode(), StartModeReason: spec.GetStartModeReason(), Warnings: spec.GetBuildWarnings(),
 	}
 	if spec.GetWakeNanos() > 0 {
 		result.WakeDuration = durationpb.New(time.Duration(spec.WakeNanos))

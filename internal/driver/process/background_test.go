@@ -46,7 +46,7 @@ func TestBuildHoldsNoLockDuringItsSleepTrial(t *testing.T) {
 		}
 		states <- lastState
 	}()
-	spec := buildSnapshot(t, startDriver(t, Config{}), driver.BuildSpec{Command: []string{"node", "-e", script, sandboxtest.RemoteAddress, trialName}, ReadinessPath: "/"})
+	spec := buildSnapshot(t, startDriver(t, Config{}), driver.BuildSpec{Command: []string{"node", "-e", script, sandboxtest.RemoteAddress, trialName}, ReadinessPath: "/", StartMode: driver.StartAuto})
 	close(built)
 	require.True(t, spec.Snapshot.GetStartDecision().FailsAfterSleep)
 	require.False(t, (<-states).IsLocked)
@@ -56,7 +56,7 @@ func TestSlowBackgroundBootStopsYieldingToWakes(t *testing.T) {
 	t.Parallel()
 	plan := &bootPlan{Command: []string{"sleep", "1000"}, BootTimeout: time.Second}
 	spec := driver.RestoreSpec{ArtifactDirectory: copyTestApp(t, "ticks", "true"), IsBackground: true}
-	booted, err := startDriver(t, Config{}).bootInstance(t.Context(), plan, spec, restoreOptions{}, func(_ context.Context, app *instance) error {
+	booted, err := startDriver(t, Config{}).bootInstance(t.Context(), plan, spec, func(_ context.Context, app *instance) error {
 		assert.Eventually(t, func() bool { return app.stopYielding.Load() == nil }, testTimeout, pollInterval)
 		return nil
 	})

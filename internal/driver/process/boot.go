@@ -26,7 +26,7 @@ func (d *Driver) startFromBootPlan(ctx context.Context, spec driver.RestoreSpec)
 		return nil, err
 	}
 	plan.BootTimeout = cmp.Or(spec.BootTimeout, plan.BootTimeout)
-	booted, err := d.bootInstance(ctx, plan, spec, restoreOptions{}, plan.waitUntilServing)
+	booted, err := d.bootInstance(ctx, plan, spec, plan.waitUntilServing)
 	if appFailure, isAppFailure := errors.AsType[*driver.BuildError](err); isAppFailure {
 		return nil, fmt.Errorf("%w: %w", driver.ErrRestoreFailed, appFailure.Cause)
 	}
@@ -39,31 +39,15 @@ func (d *Driver) startFromBootPlan(ctx context.Context, spec driver.RestoreSpec)
 // bootInstance runs the app's command and then prepare, whose context ends if
 // the app exits. A failure of the app is a *driver.BuildError, and follows the app's
 // shutdown. spec has no SnapshotPath in the boot from which a build makes the snapshot.
-func (d *Driver) bootInstance(ctx context.Context, plan *bootPlan, spec driver.RestoreSpec, options restoreOptions,
-	prepare func(context.Context, *instance) error,
-) (*instance, error) {
-	source := &snapshot{secrets: newSecretList(plan.Secrets), manifest: &manifest{
-		AfterRestorePath: plan.AfterRestorePath, UsesH2C: plan.UsesH2C, IsForkingServer: plan.IsForkingServer,
-		HasTimerIO: plan.HasTimerIO, IsNeverQuiescent: plan.IsNeverQuiescent, HasEventLoop: plan.HasEventLoop,
-	}}
-	options.startMethod = sandbox.StartByBoot
+func (d *Driver) bootInstance(ctx context.Context, plan *bootPlan, spec driver.RestoreSpec, prepare func(context.Context, *instance) error) (*instance, error) {
+	source := &snapshot{secrets: newSecretList(plan.Secrets), manifest: &manifest{AfterRestorePath: plan.AfterRestorePath, UsesH2C: plan.UsesH2C}}
+	plan.copyMeasurements(source.manifest)
+	options := restoreOptions{startMethod: sandbox.StartByBoot}
 	if spec.SnapshotPath == "" {
-		options.startMethod = sandbox.StartByBuildBoot
-		if !options.omitsMACAddress {
-			options.macAddress = sandbox.NewMACAddress()
-		}
-		var err error
-		if source.layer, err = d.layers.createPythonPreloadLayer(spec.ArtifactDirectory); err != nil {
-			return nil, classifyError(err)
-		}
-		defer source.layer.close()
-	}
-	if err := source.layer.addInstance(); err != nil {
-		return nil, err
+		options.startMethod, options.macAddress = sandbox.StartByBuildBoot, sandbox.NewMACAddress()
 	}
 	booted, err := d.createInstance(ctx, source, spec, options)
 	if err != nil {
-		source.layer.removeInstance()
 		return nil, err
 	}
 	booted.startMonitoring()
@@ -76,7 +60,7 @@ func (d *Driver) bootInstance(ctx context.Context, plan *bootPlan, spec driver.R
 		}
 		if bootError = booted.sandbox.Boot(ctx, plan.Command, environment); bootError == nil {
 			bootError = booted.completeBoot(ctx, prepare)
-			if bootError != nil && options.hasNetwork() { // An app can take jobs without ever being ready.
+			if bootError != nil { // An app can take jobs without ever being ready.
 				booted.Stop(booted.getShutdownTimeout())
 				_ = booted.waitForSandbox() // bootError is the cause
 			}
@@ -117,23 +101,7 @@ func (p *bootPlan) waitUntilServing(ctx context.Context, app *instance) error {
 	if err := p.waitUntilReady(ctx, app); err != nil || p.ReadinessPath != "" {
 		return err
 	}
-	if p.LoadingPath != "" {
-		_, _ = app.newClient().requestUntilAvailable(ctx, p.LoadingPath)
-		return nil
-	}
-	quiescenceTimeout := cmp.Or(p.QuiescenceTimeout, minQuiescenceTimeout)
-	if p.LoadingDelay > 0 {
-		app.log.writeNotice("the app starts I/O on a timer, so requests wait for " + p.LoadingDelay.Round(time.Millisecond).String() + "; set a readiness path to avoid that")
-		select {
-		case <-ctx.Done():
-		case <-time.After(p.LoadingDelay):
-		}
-		if !p.IsNeverQuiescent {
-			quiescenceTimeout = max(quiescenceTimeout, overdueWorkTimeout)
-		}
-	}
-	app.waitForLoadingTimers(ctx)
-	ctx, cancel = context.WithTimeout(ctx, quiescenceTimeout)
+	ctx, cancel = context.WithTimeout(ctx, cmp.Or(p.QuiescenceTimeout, minQuiescenceTimeout))
 	defer cancel()
 	_ = waitUntilQuiescent(ctx, app.sandbox, shortIdleSampleCount)
 	return nil

@@ -4,6 +4,7 @@ package process
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/gob"
 	"fmt"
 	"time"
@@ -22,8 +23,8 @@ var errNotBootPlan = fmt.Errorf("%w: the file is not a boot plan", driver.ErrCor
 // snapshot, so it is encrypted and replicated like one, and a wake needs no controller.
 type bootPlan struct {
 	// These are as in driver.StartDecision.
-	Reason                               string
-	FailsAfterSleep, NeedsHookAtEachWake bool
+	Reason          string
+	FailsAfterSleep bool
 
 	// These are the fields of driver.BuildSpec.
 	Command, Environment []string
@@ -33,10 +34,6 @@ type bootPlan struct {
 	UsesH2C              bool
 	BootTimeout          time.Duration
 
-	// LoadingPath, if set, answered 503 for a while during the build.
-	LoadingPath string
-	// LoadingDelay is the time from readiness until a timer of the app has started its first I/O, or zero.
-	LoadingDelay time.Duration
 	// QuiescenceTimeout bounds the wait for work that continues after the app
 	// listens. It is zero if the build took that work for background work.
 	QuiescenceTimeout time.Duration
@@ -52,8 +49,18 @@ type bootPlan struct {
 	HasEventLoop bool
 }
 
-// hasProbePath reports whether a request shows when a booted instance can serve.
-func (p *bootPlan) hasProbePath() bool { return p.ReadinessPath != "" || p.LoadingPath != "" }
+func newBootPlan(spec *driver.BuildSpec) bootPlan {
+	return bootPlan{
+		Command: spec.Command, Environment: spec.Environment, Secrets: spec.Secrets, ReadinessPath: spec.ReadinessPath,
+		AfterRestorePath: spec.AfterRestorePath, UsesH2C: spec.UsesH2C, BootTimeout: cmp.Or(spec.BootTimeout, defaultBootTimeout),
+	}
+}
+
+// copyMeasurements sets the fields of target that describe the app's behavior.
+func (p *bootPlan) copyMeasurements(target *manifest) {
+	target.IsForkingServer, target.HasEventLoop = p.IsForkingServer, p.HasEventLoop
+	target.HasTimerIO, target.IsNeverQuiescent = p.HasTimerIO, p.IsNeverQuiescent
+}
 
 func writeBootPlan(path string, key driver.EncryptionKey, plan *bootPlan) error {
 	metadata := bytes.NewBufferString(bootPlanMagic)

@@ -32,7 +32,7 @@ func TestLookupThrottleIsDisabledOnlyDuringABoot(t *testing.T) {
 	require.NoError(t, err)
 	var countsDuringBoot []int64
 	plan, spec := &bootPlan{Command: []string{"sleep", "infinity"}}, driver.RestoreSpec{ArtifactDirectory: t.TempDir()}
-	_, err = d.bootInstance(t.Context(), plan, spec, restoreOptions{}, func(context.Context, *instance) error {
+	_, err = d.bootInstance(t.Context(), plan, spec, func(context.Context, *instance) error {
 		countsDuringBoot = listBootCounts(pool)
 		return nil
 	})

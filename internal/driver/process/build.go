@@ -33,15 +33,16 @@ type build struct {
 	checkpointPath string
 	output         outputTail
 	plan           bootPlan
-	hazard         error // see reportHazard
-	// bootDuration is the time until the latest boot could have received a request.
+	// unfinishedWork is what the app was still doing when the build stopped waiting for quiescence.
+	unfinishedWork error
+	// sleepHazard is the first reason why the app would misbehave after a long sleep.
+	sleepHazard error
+	// cloneHazard is the first state that a clone loses or that cannot be reseeded.
+	cloneHazard error
+	// bootDuration is the time until the first boot could have received a request.
 	bootDuration time.Duration
-	// readyTime is when the first boot passed its readiness check.
-	readyTime time.Time
-	// unavailablePath is the result of findUnavailablePath.
-	unavailablePath string
-	// hasBootTraffic means that the first boot used the network.
-	hasBootTraffic bool
+	// resumeDuration is the result of probeCopy.
+	resumeDuration time.Duration
 	// stopping has the instances that stopInstance has sent SIGTERM.
 	stopping []*instance
 }
@@ -60,21 +61,9 @@ func (d *Driver) BuildSnapshot(ctx context.Context, spec driver.BuildSpec) error
 		return classifyError(fmt.Errorf("create the checkpoint file: %w", err))
 	}
 	defer unix.Close(descriptor)
-	newBuild := func(loadingPath string) *build {
-		return &build{driver: d, pool: pool, spec: spec, checkpointPath: fmt.Sprintf("/proc/self/fd/%d", descriptor), plan: bootPlan{
-			Command: spec.Command, Environment: spec.Environment, Secrets: spec.Secrets, ReadinessPath: spec.ReadinessPath, AfterRestorePath: spec.AfterRestorePath,
-			UsesH2C: spec.UsesH2C, BootTimeout: cmp.Or(spec.BootTimeout, defaultBootTimeout), LoadingPath: loadingPath,
-		}}
-	}
-
-	b := newBuild("")
-	if err = b.createSnapshot(ctx); err == nil && b.unavailablePath != "" {
-		// The app was waiting for a timer, which looks like quiescence. Only its responses show the end of its boot.
-		b = newBuild(b.unavailablePath)
-		if err = b.createSnapshot(ctx); errors.Is(err, errNotLoading) {
-			err = nil // the first snapshot is still in place
-		}
-	}
+	spec.StartMode = cmp.Or(spec.StartMode, driver.StartAuto)
+	b := &build{driver: d, pool: pool, spec: spec, checkpointPath: fmt.Sprintf("/proc/self/fd/%d", descriptor), plan: newBootPlan(&spec)}
+	err = b.createSnapshot(ctx)
 	var appFailure *driver.BuildError
 	switch {
 	case err == nil:
@@ -122,11 +111,8 @@ func (b *build) logChunk(chunk []byte) {
 	}
 }
 
-// createSnapshot writes an image of the app if it can be cloned, and otherwise a boot plan.
+// createSnapshot writes an image of the app in the mode driver.StartClone, and otherwise a boot plan.
 func (b *build) createSnapshot(ctx context.Context) error {
-	if b.spec.StartMode == driver.StartBoot {
-		b.hazard = errors.New(cmp.Or(b.spec.BootReason, "start_mode is boot"))
-	}
 	releaseMemory, err := b.driver.capacity.reserveMemory(applyDefaultLimits(b.spec.Limits).MemoryBytes / unmeasuredFootprintDivisor)
 	if err != nil {
 		return err
@@ -146,32 +132,11 @@ func (b *build) createSnapshot(ctx context.Context) error {
 	}()
 	defer b.stopInstance(app)
 	b.plan.FootprintBytes = measureFootprint(app.sandbox)
-	connectionHazard := findOpenConnection(app.sandbox)
-	b.plan.NeedsHookAtEachWake = b.spec.AfterRestorePath != "" && connectionHazard == nil && !b.isBootChosen()
-	if hazard := b.reportHazard(connectionHazard); hazard != nil {
-		if err := b.checkRunningAppSleep(ctx, app); err != nil {
-			return err
-		}
-		return b.writeBootOutput(ctx, app, hazard)
+	if b.spec.StartMode != driver.StartClone {
+		return b.writeBootOutput(ctx, app)
 	}
-	err = attributeToApp(b.saveCheckpoint(ctx, app.sandbox, nil, b.findPatches))
-	b.stopInstance(app)
-	if hazard := b.reportHazard(nil); hazard != nil {
-		if err := b.checkBootedAppSleep(ctx, err); err != nil {
-			return err
-		}
-		return b.writeBootOutput(ctx, app, hazard)
-	}
-	if err == nil {
-		err = b.writeOutput(ctx, b.checkpointPath)
-	}
-	if err == nil {
-		err = b.measureWake(ctx)
-	}
-	if err != nil && b.canFallBackToBoot(ctx, err) {
-		return b.writeBootOutput(ctx, app, err)
-	}
-	isDetached = err == nil && b.spec.IsAwaited && b.unavailablePath == ""
+	err = b.writeCloneOutput(ctx, app)
+	isDetached = err == nil && b.spec.IsAwaited
 	return err
 }
 
@@ -204,24 +169,22 @@ func (b *build) bootApp(ctx context.Context) (*instance, error) {
 
 // bootWithOptionalAgent is Driver.bootInstance with the Java agent, if the app needs it and can load it.
 func (b *build) bootWithOptionalAgent(ctx context.Context, spec driver.RestoreSpec, prepare func(context.Context, *instance) error) (*instance, error) {
-	options := restoreOptions{omitsMACAddress: spec.SnapshotPath == "" && b.reportHazard(nil) == nil}
 	if needsJavaAgent(&b.spec) {
 		planWithAgent := b.plan
 		planWithAgent.Command = addJavaAgent(b.spec.Command)
-		app, err := b.driver.bootInstance(ctx, &planWithAgent, spec, options, prepare)
+		app, err := b.driver.bootInstance(ctx, &planWithAgent, spec, prepare)
 		if err == nil || !javaAgentRefusal.MatchString(b.output.String()) {
 			return app, err
 		}
 		b.logChunk([]byte("cirrus: this JVM cannot load the warm-up agent; starting it again without the agent\n"))
 	}
-	return b.driver.bootInstance(ctx, &b.plan, spec, options, prepare)
+	return b.driver.bootInstance(ctx, &b.plan, spec, prepare)
 }
 
 // patchFinder is checkpoint.Options.WhileStopped with a context.
 type patchFinder func(context.Context, []checkpoint.StoppedProcess) ([]image.Patch, error)
 
-// saveCheckpoint writes b.checkpointPath despite any hazard, since trials need the image in both
-// start modes. The app keeps running, but cannot be saved again if suspension is nil.
+// saveCheckpoint writes b.checkpointPath. The app keeps running, but cannot be saved again if suspension is nil.
 func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, suspension *checkpoint.Suspension, findPatches patchFinder) error {
 	initPID, err := box.ReadInitPID()
 	if err != nil {
@@ -232,9 +195,8 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, suspen
 		return err
 	}
 	defer upper.Close()
-	manifest := &manifest{Version: sandboxVersion, AfterRestorePath: b.spec.AfterRestorePath, UsesH2C: b.spec.UsesH2C}
-	manifest.IsForkingServer, manifest.FootprintBytes = b.plan.IsForkingServer, b.plan.FootprintBytes
-	manifest.IsNeverQuiescent, manifest.HasEventLoop = b.plan.IsNeverQuiescent, b.plan.HasEventLoop
+	manifest := &manifest{Version: sandboxVersion, UsesH2C: b.spec.UsesH2C, FootprintBytes: b.plan.FootprintBytes}
+	b.plan.copyMeasurements(manifest)
 	var sources sourceVersions
 	return checkpoint.Save(ctx, checkpoint.Options{
 		InitPID:            initPID,
@@ -256,21 +218,17 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, suspen
 			for _, process := range processes {
 				manifest.PIDs = append(manifest.PIDs, process.PID)
 			}
-			// A timer may have opened a connection since the app was quiescent.
-			_ = b.reportHazard(findOpenConnection(box))
-			if b.plan.Reason == "" { // Later images are only for trials.
-				if sources, err = b.driver.findSystemSources(ctx, processes); err != nil {
-					return nil, err
-				}
-				b.plan.SourceDirectories = sources.listDirectories()
+			b.cloneHazard = findOpenConnection(box)
+			if sources, err = b.driver.findSystemSources(ctx, processes); err != nil {
+				return nil, err
 			}
+			b.plan.SourceDirectories = sources.listDirectories()
 			return findPatches(ctx, processes)
 		},
 		WriteAttachment: func(output io.Writer) error {
 			manifest.IsLayerConfidential = !hasOnlyBytecode(upper.FS(), b.spec.ArtifactDirectory)
-			manifest.Start = b.describeCloneDecision()
-			if b.reportHazard(nil) != nil {
-				manifest.AfterRestorePath = "" // The image stands for a suspended instance, which gets no such request.
+			if b.spec.StartMode == driver.StartClone { // Any other image stands for a suspended instance.
+				manifest.Start, manifest.AfterRestorePath = b.describeCloneDecision(), b.spec.AfterRestorePath
 			}
 			return writeAttachment(output, storedManifest{
 				manifest: *manifest, Secrets: []byte(newSecretList(b.spec.Secrets)), Hostname: box.Hostnames().AtBoot, SystemSources: sources,
@@ -279,7 +237,7 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, suspen
 	})
 }
 
-// findPatches records the hazards in the app's memory, and returns the patches of its clones.
+// findPatches sets b.sleepHazard from the app's memory, and returns the patches that every restore needs.
 func (b *build) findPatches(ctx context.Context, processes []checkpoint.StoppedProcess) ([]image.Patch, error) {
 	statReaders, err := procstat.Inspect(ctx, processes)
 	if err != nil {
@@ -289,26 +247,13 @@ func (b *build) findPatches(ctx context.Context, processes []checkpoint.StoppedP
 	if err != nil {
 		return nil, err
 	}
-	_ = b.reportHazard(cmp.Or(statReaders.Hazard, monitorHazard))
-	b.plan.FailsAfterSleep = statReaders.Hazard != nil || monitorHazard != nil
-	if slices.Contains(b.spec.Environment, reseed.DisablingVariable) {
-		return statReaders.Patches, nil
-	}
-	var found reseed.Result
-	if b.reportHazard(nil) == nil {
-		found, err = reseed.FindPatches(ctx, processes)
-	} else { // An app that boots needs no reseeding, and may hold a lock until the end of this search.
-		found.Hazard, err = reseed.FindFixedRateTimer(ctx, processes)
-		found.HasFixedRateTimer = found.Hazard != nil
-	}
-	if err != nil && (isTransient(err) || !b.canFallBackToBoot(ctx, err)) {
+	// After another error, such as that for an unknown JVM, the sleep trial decides.
+	timerHazard, err := reseed.FindFixedRateTimer(ctx, processes)
+	if isTransient(err) {
 		return nil, err
 	}
-	b.plan.FailsAfterSleep = b.plan.FailsAfterSleep || found.HasFixedRateTimer
-	if b.reportHazard(cmp.Or(err, found.Hazard)) != nil {
-		found.Patches = nil
-	}
-	return append(found.Patches, statReaders.Patches...), nil
+	b.sleepHazard = cmp.Or(statReaders.Hazard, monitorHazard, timerHazard)
+	return statReaders.Patches, ctx.Err()
 }
 
 func isTransient(err error) bool {

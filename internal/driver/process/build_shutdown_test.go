@@ -5,6 +5,7 @@ package process
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 	"strings"
 	"sync"
@@ -35,19 +36,22 @@ func TestBuildStopsConnectedInstancesGracefullyAndSendsThemNoProbe(t *testing.T)
 	}{
 		"clone":                    {},
 		"clone with a warm-up":     {spec: driver.BuildSpec{WarmupPaths: []string{"/a", "/b"}}},
-		"open connection":          {option: "connected"},
-		"connection and readiness": {option: "connected", spec: driver.BuildSpec{ReadinessPath: "/"}},
+		"default":                  {spec: driver.BuildSpec{StartMode: driver.StartAuto}},
+		"open connection":          {option: "connected", spec: driver.BuildSpec{StartMode: driver.StartAuto}},
+		"connection and readiness": {option: "connected", spec: driver.BuildSpec{StartMode: driver.StartAuto, ReadinessPath: "/"}},
 		"requested boot":           {option: "connected", spec: driver.BuildSpec{StartMode: driver.StartBoot}},
-		"hazard in memory":         {option: "hazard"},
-		"failed checkpoint":        {option: "unsupported"},
+		"failed checkpoint":        {option: "unsupported", spec: driver.BuildSpec{StartMode: driver.StartAuto}},
+		"failed clone checkpoint":  {option: "unsupported", expectedError: `"queue"`},
 		"failed boot":              {option: "never-ready", spec: driver.BuildSpec{BootTimeout: 10 * time.Second}, expectedError: "did not listen"},
-		"failed hook":              {spec: driver.BuildSpec{AfterRestorePath: "/hook"}, expectedError: "after-restore hook"},
+		"failed hook":              {spec: driver.BuildSpec{StartMode: driver.StartAuto, AfterRestorePath: "/hook"}, expectedError: "after-restore hook"},
+		"failed hook of a clone":   {spec: driver.BuildSpec{AfterRestorePath: "/hook"}, expectedError: "after-restore hook"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			spec := test.spec
 			spec.ArtifactDirectory, spec.Command = directory, []string{"python3", "app.py", test.option}
 			spec.Environment = []string{"DATABASE_ADDRESS=" + databaseAddress, "NAME=" + name}
+			spec.OnWarning = func(message string) { t.Errorf("a failed connection of a trial caused the warning %q", message) }
 			spec.OfferInstance, spec.OnWakeMeasured = func(driver.Suspender, driver.RestoreSpec) {}, func(time.Duration) {}
 			if err := d.BuildSnapshot(t.Context(), completeSpec(t, spec)); test.expectedError == "" {
 				require.NoError(t, err)
@@ -139,16 +143,22 @@ async def app(scope, receive, send):
     await send({"type": "http.response.start", "status": 200})
     await send({"type": "http.response.body"})`})
 	if strings.HasPrefix(command, gunicorn25Command) {
-		source := os.DirFS(os.Getenv("CIRRUS_TOOLS") + "/gunicorn/lib/python3.11/site-packages/gunicorn")
-		if err := os.CopyFS(directory+"/gunicorn", source); err != nil {
-			t.Skip(err)
+		tools := os.Getenv("CIRRUS_TOOLS") + "/gunicorn"
+		if _, err := os.Stat(tools); errors.Is(err, fs.ErrNotExist) {
+			t.Skip("needs gunicorn 25 from scripts/setup-test-dependencies, and CIRRUS_TOOLS from scripts/environment")
 		}
+		require.NoError(t, os.CopyFS(directory+"/gunicorn", os.DirFS(tools+"/lib/python3.11/site-packages/gunicorn")))
 	}
 	spec := completeSpec(t, driver.BuildSpec{ArtifactDirectory: directory, Command: strings.Fields(command + " --workers 4 --timeout 3")})
-	b := &build{driver: d, pool: pool, spec: spec, checkpointPath: spec.OutputPath, plan: bootPlan{Command: spec.Command, BootTimeout: defaultBootTimeout}}
+	b := &build{driver: d, pool: pool, spec: spec, checkpointPath: spec.OutputPath, plan: newBootPlan(&spec)}
 	app, err := b.bootApp(t.Context())
-	if strings.Contains(b.output.String(), "WORKER TIMEOUT") {
-		t.Skip("the machine stalled for longer than --timeout during the boot")
+	for attemptCount := 1; strings.Contains(b.output.String(), "WORKER TIMEOUT"); attemptCount++ {
+		require.Less(t, attemptCount, 5, "the machine stalled for longer than --timeout during each boot")
+		if err == nil {
+			app.killAndWait()
+		}
+		b = &build{driver: d, pool: pool, spec: spec, checkpointPath: spec.OutputPath, plan: newBootPlan(&spec)}
+		app, err = b.bootApp(t.Context())
 	}
 	require.NoError(t, err)
 	pauseApp(b, app)

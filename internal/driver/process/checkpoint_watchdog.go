@@ -12,6 +12,21 @@ import (
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
 
+const (
+	// defaultMaxPauseDuration is below the 30 s after which gunicorn aborts a worker that has sent no heartbeat.
+	defaultMaxPauseDuration = 20 * time.Second
+	// defaultCheckpointTimeout is the timeout of killIfUnstoppable.
+	defaultCheckpointTimeout = time.Minute
+)
+
+// checkPause fails a slow save that paused its app at startTime. The app then continues.
+func (d *Driver) checkPause(startTime time.Time) error {
+	if time.Since(startTime) > d.maxPauseDuration {
+		return fmt.Errorf("the checkpoint took longer than %v", d.maxPauseDuration)
+	}
+	return nil
+}
+
 // killIfUnstoppable calls kill once a checkpoint has waited timeout for a thread to stop, which nothing else
 // can interrupt. A slow disk or a pause of the host does not count. It returns when ctx ends.
 func killIfUnstoppable(ctx context.Context, box *sandbox.Sandbox, timeout time.Duration, kill context.CancelCauseFunc) {

@@ -24,20 +24,20 @@ func copyTestApp(t *testing.T, name, buildScript string) string {
 	return command.Dir
 }
 
-// requireBootReason requires the mode clone if expectedReason is empty.
-func requireBootReason(t *testing.T, spec driver.RestoreSpec, expectedReason string) {
+// requireHazard requires that the build names expectedHazard, or no hazard if that is empty.
+func requireHazard(t *testing.T, spec driver.RestoreSpec, expectedHazard string) {
 	t.Helper()
-	decision := spec.Snapshot.GetStartDecision()
-	require.Equal(t, expectedReason != "", decision.Mode == driver.StartBoot, decision.Reason)
-	require.Contains(t, decision.Reason, expectedReason)
+	reason := spec.Snapshot.GetStartDecision().Reason
+	require.Equal(t, expectedHazard != "", strings.ContainsAny(reason, ",;"), reason)
+	require.Contains(t, reason, expectedHazard)
 }
 
 func TestTimeAsleep(t *testing.T) {
 	d := startDriver(t, Config{})
 	directory := copyTestApp(t, "sleep", `javac Server.java; CGO_ENABLED=0 go build -o server goserver/main.go
 		[ ! -d "$CIRRUS_TOOLS/gunicorn" ] || cp -r "$CIRRUS_TOOLS"/gunicorn/lib/python3.11/site-packages/gunicorn .`)
-	buildApp := func(t *testing.T, command string) driver.RestoreSpec {
-		return buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: strings.Fields(command)})
+	buildApp := func(t *testing.T, command string, mode driver.StartMode) driver.RestoreSpec {
+		return buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: strings.Fields(command), StartMode: mode})
 	}
 	for _, command := range []string{
 		"./server", "java Server", "java Server safepoints", "node server.js", "node server.js cluster", "python3 app.py",
@@ -45,8 +45,8 @@ func TestTimeAsleep(t *testing.T) {
 	} {
 		t.Run("expires timers before the first request: "+command, func(t *testing.T) {
 			t.Parallel()
-			spec := buildApp(t, command)
-			requireBootReason(t, spec, "")
+			spec := buildApp(t, command, driver.StartClone)
+			requireHazard(t, spec, "")
 			requireBody := func(expected string) {
 				clone := restoreSnapshot(t, d, spec)
 				defer clone.Stop(0)
@@ -65,14 +65,16 @@ func TestTimeAsleep(t *testing.T) {
 		"python3 app.py replay": "missed ticks",
 		"node server.js exit":   "process 2 exits when the app wakes",
 	} {
-		t.Run("selects boot: "+command, func(t *testing.T) {
+		t.Run("prevents suspension: "+command, func(t *testing.T) {
 			t.Parallel()
-			requireBootReason(t, buildApp(t, command), expectedReason)
+			spec := buildApp(t, command, driver.StartAuto)
+			requireHazard(t, spec, expectedReason)
+			require.True(t, spec.Snapshot.GetStartDecision().FailsAfterSleep)
 		})
 	}
 }
 
-func TestKernelStateIsRestoredOrSelectsBoot(t *testing.T) {
+func TestKernelStateIsRestoredOrPreventsASave(t *testing.T) {
 	d, directory := startDriver(t, Config{}), copyTestApp(t, "kernelstate", "")
 	const watchingServer = `const watcher = fs.watch("/tmp");
 		http.createServer((_, response) => { watcher.once("change", () => response.end("ok")); fs.writeFileSync("/tmp/file", "") }).listen(8080)`
@@ -81,14 +83,17 @@ func TestKernelStateIsRestoredOrSelectsBoot(t *testing.T) {
 		"SQLite in the scratch directory": {"python3 server.py open_database /tmp/app.db 'pragma journal_mode=wal'", "an open SQLite database"},
 		"empty SQLite database":           {"python3 server.py open_database app.db", "an open, empty database"},
 		"closed SQLite database":          {"python3 server.py close_database app.db", ""},
-		"loopback connection":             {"python3 server.py connect_to_self", "a TCP connection to 127.0.0.1:9000"},
 		"SO_REUSEPORT":                    {"python3 server.py share_port", "SO_REUSEPORT"},
 		"fs.watch":                        {"node -e '" + watchingServer + "'", "an inotify watch"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "-c", "exec " + test.command}})
-			requireBootReason(t, spec, test.expectedReason)
+			build := driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "-c", "exec " + test.command}, StartMode: driver.StartClone}
+			if test.expectedReason != "" {
+				build.StartMode = driver.StartAuto
+			}
+			spec := buildSnapshot(t, d, build)
+			requireHazard(t, spec, test.expectedReason)
 			for range 2 {
 				started := restoreSnapshot(t, d, spec)
 				require.Equal(t, "ok", callApp(t, started, "/", ""))

@@ -35,8 +35,8 @@ import (
 
 const (
 	// sandboxVersion is part of the compatibility class. Increase it when a
-	// change to the sandbox, the restore program, the attachment or the choice of the start mode invalidates snapshots.
-	sandboxVersion = 7
+	// change to the sandbox, the restore program, the attachment or the meaning of a start mode invalidates snapshots.
+	sandboxVersion = 8
 	// retainedFileDivisor bounds the share of the host's descriptors that retainedFiles holds.
 	retainedFileDivisor = 16
 	// reservePercent of a host's dormant services wake in the largest expected burst, on average.
@@ -85,7 +85,8 @@ type Driver struct {
 	// suspendedTrialSlots bounds the concurrent sleep trials of suspended instances.
 	suspendedTrialSlots   *semaphore.Weighted
 	suspendedTrialTimeout time.Duration
-	checkpointTimeout     time.Duration
+	checkpointTimeout     time.Duration // see killIfUnstoppable
+	maxPauseDuration      time.Duration // see checkPause
 
 	// poolMutex serializes the writers of the fields below; a wake only loads them.
 	poolMutex        sync.Mutex
@@ -114,7 +115,7 @@ func createDriver(config Config) (*Driver, error) {
 	ctx, stopResidency := context.WithCancel(context.Background())
 	d := &Driver{capacity: newCapacityMonitor(), stopResidency: stopResidency, suspendedTrialTimeout: defaultSuspendedTrialTimeout}
 	d.suspendedTrialSlots = semaphore.NewWeighted(int64(max(2, runtime.NumCPU()/4)))
-	d.checkpointTimeout = defaultCheckpointTimeout
+	d.checkpointTimeout, d.maxPauseDuration = defaultCheckpointTimeout, defaultMaxPauseDuration
 	if err := d.initialize(config); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
@@ -202,8 +203,7 @@ func (d *Driver) prepareStateDirectory(config Config) error {
 	files := map[string][]byte{resolverPath: d.poolConfig.Proxy.FormatResolverFile(), javaAgentPath: javaAgent}
 	files[sandbox.ReplacedFilesDirectory+"/.empty"] = nil
 	addNodeFiles(files)
-	addPythonFiles(files)
-	if err := sandbox.BuildRoot(&d.poolConfig, files, listSiteCustomizeSuffixes()); err != nil {
+	if err := sandbox.BuildRoot(&d.poolConfig, files); err != nil {
 		return err
 	}
 	resolved, err := filepath.EvalSymlinks(directory)

@@ -19,6 +19,6 @@ func TestAppListensAfterConnectingToItsPortOnAnotherMachine(t *testing.T) {
 	const serverAddress = sandboxtest.RemoteAddress + ":8080"
 	sandboxtest.AddRemoteMachine(t, func() { serveTCP(t, serverAddress, answerPing) })
 	d := startDriver(t, Config{})
-	spec := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"bash", "-ec", "exec 3<>/dev/tcp/" + sandboxtest.RemoteAddress + "/$PORT; exec ./probe"}})
+	spec := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"bash", "-ec", "exec 3<>/dev/tcp/" + sandboxtest.RemoteAddress + "/$PORT; exec ./probe"}, StartMode: driver.StartAuto})
 	assert.Equal(t, "ping answered", callApp(t, restoreSnapshot(t, d, spec), "/dial", serverAddress))
 }

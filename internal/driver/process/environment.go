@@ -21,7 +21,7 @@ func buildEnvironment(userVariables []string, limits cgroup.Limits) []string {
 		"HOME":             rootfs.ScratchDirectory,
 		"LANG":             "C.UTF-8",
 		"PYTHONUNBUFFERED": "1", // output buffered at the checkpoint would be repeated by every instance
-		// The check for a new version would leave npm with an open connection, which forbids cloning.
+		// The check for a new version would leave npm with an open connection, whose close stops a suspended instance.
 		"NPM_CONFIG_UPDATE_NOTIFIER": "false",
 	}
 	for _, variable := range userVariables {

@@ -4,6 +4,7 @@ package process
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -65,8 +66,9 @@ func startDriver(t testing.TB, config Config) *Driver {
 	return d
 }
 
-// completeSpec selects the probe app where spec names no other.
+// completeSpec selects the probe app and driver.StartClone where spec names no other.
 func completeSpec(t testing.TB, spec driver.BuildSpec) driver.BuildSpec {
+	spec.StartMode = cmp.Or(spec.StartMode, driver.StartClone)
 	spec.OutputPath = filepath.Join(t.TempDir(), "snapshot")
 	if spec.ArtifactDirectory == "" {
 		spec.ArtifactDirectory = os.Getenv(artifactVariable)

@@ -18,6 +18,9 @@ import (
 
 // Middleware that monitors the delay of an event loop takes the time asleep for overload.
 
+// unroutedProbePath reaches an app's middleware, and probably none of its handlers.
+const unroutedProbePath = "/.cirrus-probe"
+
 // monitorSignatures are string literals of such Node packages, which a minifier keeps.
 // A trial finds a monitor only if it covers a probed path.
 var monitorSignatures = map[string]string{

@@ -3,8 +3,6 @@
 package process
 
 import (
-	"context"
-	"errors"
 	"testing"
 	"time"
 
@@ -12,28 +10,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
-	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
 )
-
-func TestAppThatBootsIsNotSearchedForGenerators(t *testing.T) {
-	t.Parallel()
-	d := startDriver(t, Config{})
-	app := restoreSnapshot(t, d, buildSnapshot(t, d, driver.BuildSpec{})).(*instance)
-	callApp(t, app, "/", "")
-	var processes []checkpoint.StoppedProcess
-	visitProcesses(app.sandbox, func(process appProcess) bool {
-		processes = append(processes, checkpoint.StoppedProcess{HostPID: process.pid, PID: 2})
-		return false
-	})
-	canceled, cancel := context.WithCancel(t.Context())
-	cancel() // Each read of the app's memory fails.
-	b := &build{driver: d, pool: d.pool.Load()}
-	_, err := b.findPatches(canceled, processes)
-	require.ErrorIs(t, err, context.Canceled)
-	b.hazard = errors.New("the app has an open connection")
-	_, err = b.findPatches(canceled, processes)
-	require.NoError(t, err)
-}
 
 func TestConnectedAppKeepsItsCPUWeightDuringItsShutdown(t *testing.T) {
 	t.Parallel()

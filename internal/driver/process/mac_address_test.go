@@ -3,13 +3,11 @@
 package process
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 // readMACAddress is a Python expression that issues SIOCGIFHWADDR.
@@ -38,21 +36,22 @@ func TestEachInstanceKeepsItsOwnMACAddress(t *testing.T) {
 	}
 }
 
-func TestClonesShareNoMACAddressOfTheirBoot(t *testing.T) {
+func TestInstancesShareNoMACAddressOfABoot(t *testing.T) {
 	t.Parallel()
 	d := startDriver(t, Config{})
-	buildApp := func(prefix string) driver.RestoreSpec {
-		source := "import os\nprefix = " + prefix + interpreterServer
-		directory := writeArtifact(t, "python3", map[string]string{"server.py": source})
-		return buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"python3", "server.py"}})
+	directory := writeArtifact(t, "python3", map[string]string{"server.py": "prefix = " + readMACAddress + interpreterServer})
+	usedPrefixes := []string{"000000000000"}
+	requireNewPrefix := func(app driver.Instance) {
+		prefix := callApp(t, app, "/", "print(prefix)")
+		require.NotContains(t, usedPrefixes, prefix)
+		usedPrefixes = append(usedPrefixes, prefix)
 	}
-	comparePrefixes := func(spec driver.RestoreSpec) error {
-		first, second := restoreSnapshot(t, d, spec), restoreSnapshot(t, d, spec)
-		if callApp(t, first, "/", "print(prefix)") == callApp(t, second, "/", "print(prefix)") {
-			return errors.New("two instances have the same prefix")
-		}
-		return nil
+	spec := buildSnapshot(t, d, driver.BuildSpec{
+		ArtifactDirectory: directory, Command: []string{"python3", "server.py"}, StartMode: driver.StartAuto,
+		OfferInstance: func(app driver.Suspender, _ driver.RestoreSpec) { requireNewPrefix(app) },
+	})
+	for range 2 {
+		requireNewPrefix(restoreSnapshot(t, d, spec))
 	}
-	require.NoError(t, comparePrefixes(buildApp("int("+readMACAddress+", 16) or os.urandom(6)")))
-	knownbug.Expect(t, "clones share an identifier that they derive from the MAC address", comparePrefixes(buildApp(readMACAddress)))
+	require.Len(t, usedPrefixes, 4)
 }

@@ -7,8 +7,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-
-	"cirrus.example/cirrus/internal/driver/reseed/preload"
 )
 
 // The timer of V8's memory reducer is in the snapshot and expires during sleep, so every wake would
@@ -17,25 +15,18 @@ const (
 	nodeDirectory = "/etc/cirrus/node"
 	// nodeWrapperBody is loaded by a wrapper in PATH, which adds --no-memory-reducer to the
 	// command line. It hides those arguments, since some programs copy execArgv to NODE_OPTIONS.
-	nodeWrapperBody = `if (process.execArgv[0] === "--no-memory-reducer") process.execArgv.splice(0, 3);` + loadEntropyTracker
+	nodeWrapperBody = `if (process.execArgv[0] === "--no-memory-reducer") process.execArgv.splice(0, 3);`
 	// nodePreload is for a process that bypasses the wrapper. It suffices unless the boot has a full collection.
-	nodePreload     = `try { require("v8").setFlagsFromString("--no-memory-reducer-for-small-heaps"); } catch (error) {}` + loadEntropyTracker
+	nodePreload     = `try { require("v8").setFlagsFromString("--no-memory-reducer-for-small-heaps"); } catch (error) {}`
 	nodePreloadPath = nodeDirectory + "/preload.cjs"
 	// nodePreloadVariable omits the wrapper and the preload if its value is "false".
 	nodePreloadVariable = "CIRRUS_NODE_PRELOAD"
-)
-
-const (
-	entropyTrackerPath = nodeDirectory + "/entropy_tracker.cjs"
-	// loadEntropyTracker is also in the wrapper, for a command that replaces NODE_OPTIONS. After an error the app is not cloned.
-	loadEntropyTracker = `try { require("` + entropyTrackerPath + `"); } catch (error) {}`
 )
 
 // nodeInstallDirectories are in the order of the default PATH.
 var nodeInstallDirectories = []string{"/usr/local/bin", "/usr/bin"}
 
 func addNodeFiles(files map[string][]byte) {
-	files[entropyTrackerPath] = preload.NodeTracker
 	files[nodePreloadPath] = []byte(nodePreload)
 	for _, directory := range nodeInstallDirectories {
 		// The kernel appends the wrapper's own path. A shell script would drop variables whose names have a dot.

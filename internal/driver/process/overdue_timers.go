@@ -74,7 +74,7 @@ func (i *instance) mayHaveDelegatedWork() (mayHave bool) {
 
 // waitForOverdueTimers returns when the timers that expired during the sleep have done their work, or ctx ends.
 // Sandbox.Settled alone misses a thread that waits for a reply or computes for long, and the callbacks of an event loop.
-// A task that waits between its steps looks like one that has ended, unless stepObserver recognizes the wait.
+// A task that sleeps between its steps is in the same kernel state as an idle poller, so it counts as finished.
 func (i *instance) waitForOverdueTimers(ctx context.Context) {
 	hasWork := i.snapshot.hasTimerIO()
 	if !hasWork && i.snapshot.metadata.Summary().Stages.HeldCount == 0 || i.waitRestored(ctx) != nil {
@@ -90,13 +90,9 @@ func (i *instance) waitForOverdueTimers(ctx context.Context) {
 	case <-ctx.Done():
 		return
 	}
-	steps := i.newStepObserver()
 	activity := i.sandbox.ReadEgressActivity()
 	if !hasWork && activity.EventCount == eventCount && len(activity.AwaitedDestinations) == 0 && time.Since(startTime) < minUnsettledDuration {
-		steps.scanThreads()
-		if !steps.mayHaveStep {
-			return
-		}
+		return
 	}
 	if i.origin.spec.OnOverdueWork != nil {
 		i.origin.spec.OnOverdueWork()
@@ -108,7 +104,7 @@ func (i *instance) waitForOverdueTimers(ctx context.Context) {
 	finished := make(chan struct{})
 	go func() {
 		defer close(finished)
-		i.observeOverdueWork(steps)
+		i.observeOverdueWork()
 	}()
 	select {
 	case <-finished:
@@ -117,9 +113,9 @@ func (i *instance) waitForOverdueTimers(ctx context.Context) {
 	}
 }
 
-// observeOverdueWork waits for quiescence and steps, and records whether a server has left the app without a reply, as in a
+// observeOverdueWork waits for quiescence, and records whether a server has left the app without a reply, as in a
 // protocol that has none. It outlasts a shortened wait, so that a server that replies again restores the full one.
-func (i *instance) observeOverdueWork(steps *stepObserver) {
+func (i *instance) observeOverdueWork() {
 	timeout := overdueWorkTimeout
 	if i.snapshot.manifest.IsNeverQuiescent {
 		timeout = minQuiescenceTimeout
@@ -127,7 +123,6 @@ func (i *instance) observeOverdueWork(steps *stepObserver) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	initialCount := i.sandbox.ReadEgressActivity().EventCount
-	wasSleeping := steps.scanThreads()
 	work := waitUntilQuiescent(ctx, i.sandbox, shortIdleSampleCount) // Longer work is background work.
 	activity := i.sandbox.ReadEgressActivity()
 	switch {
@@ -136,5 +131,4 @@ func (i *instance) observeOverdueWork(steps *stepObserver) {
 	case work == nil && activity.EventCount != initialCount && len(i.sandbox.ListProcesses()) > 0 && !isClosed(i.exited):
 		i.snapshot.hasUnansweredTimer.Store(false)
 	}
-	steps.waitForSteps(ctx, wasSleeping) // Steps that do not end shorten no later wait, which another task may need.
 }

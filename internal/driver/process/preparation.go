@@ -30,14 +30,7 @@ const forcedCloneQuiescenceTimeout = 3 * time.Second
 // repetitionTimeoutDivisor leaves the rest of the boot timeout to the first request of each remaining path, and to quiescence.
 const repetitionTimeoutDivisor = 2
 
-const unroutedProbePath = "/.cirrus-probe"
-
 var errLongPoll = errors.New("as in a long poll")
-
-var errAnsweringUnavailable = errors.New("answering with status 503")
-
-// errNotLoading means that only a trial got the status 503.
-var errNotLoading = errors.New("the app is available as soon as it listens")
 
 // prepareApp takes a booting app to the state in which it is saved: ready,
 // warmed up and quiescent. It records in b.plan what booted instances must wait for.
@@ -45,7 +38,6 @@ func (b *build) prepareApp(ctx context.Context, app *instance) error {
 	if err := b.waitUntilLoaded(ctx, app); err != nil {
 		return err
 	}
-	b.hasBootTraffic = app.sandbox.ReadEgressActivity().EventCount > 0 // The first boot has a new network namespace.
 	// The scan can take seconds, so it precedes the last wait for quiescence: a task that starts after that wait is saved in progress.
 	wasEligible, hadNode := app.detectEventLoop()
 	wasEligible = wasEligible && (!hadNode || !mayLimitConnections(ctx, os.DirFS(b.spec.ArtifactDirectory)))
@@ -64,7 +56,7 @@ func (b *build) warmUpUntilQuiescent(ctx context.Context, app *instance) error {
 	if err := b.warmUpApp(ctx, app); err != nil {
 		return err
 	}
-	if b.hazard == nil {
+	if b.unfinishedWork == nil {
 		b.recordUnfinishedWork(waitUntilQuiescent(ctx, app.sandbox, shortIdleSampleCount))
 	}
 	return b.plan.waitUntilAccepting(ctx, app) // One worker may have failed after another accepted the probe.
@@ -76,12 +68,7 @@ func (b *build) waitUntilLoaded(ctx context.Context, app *instance) error {
 	if err := b.plan.waitUntilReady(ctx, app); err != nil {
 		return err
 	}
-	b.readyTime = time.Now()
-	if b.plan.LoadingPath != "" {
-		if err := b.waitUntilAvailable(ctx, app); err != nil || ctx.Err() != nil {
-			return err
-		}
-	}
+	readyTime := time.Now()
 	b.bootDuration = time.Since(app.createTime)
 	if b.spec.StartMode == driver.StartClone {
 		ctx, cancel = context.WithTimeout(ctx, forcedCloneQuiescenceTimeout)
@@ -92,12 +79,14 @@ func (b *build) waitUntilLoaded(ctx context.Context, app *instance) error {
 	go func() { stopWaiting(detectLongPoll(ctx, app, b.plan.BootTimeout/longPollTimeoutDivisor)) }()
 	work := waitUntilQuiescent(ctx, app.sandbox, longIdleSampleCount)
 	if cause := context.Cause(ctx); work != nil && errors.Is(cause, errLongPoll) {
-		_ = b.reportHazard(cause)
-		b.plan.IsNeverQuiescent = true
+		b.unfinishedWork, b.plan.IsNeverQuiescent = cause, true
 		return nil
 	}
-	if waitTime := time.Since(b.readyTime); work == nil && min(waitTime, app.sandbox.ReadEgressActivity().LongestPossiblePoll) < minLongPollDuration {
+	if waitTime := time.Since(readyTime); work == nil && min(waitTime, app.sandbox.ReadEgressActivity().LongestPossiblePoll) < minLongPollDuration {
 		b.plan.QuiescenceTimeout = quiescenceTimeoutFactor*waitTime + quiescenceTimeoutMargin
+		if b.plan.ReadinessPath == "" { // A booted instance waits for that work too.
+			b.bootDuration += max(0, waitTime-longIdleSampleCount*idleSampleInterval)
+		}
 	}
 	b.recordUnfinishedWork(work)
 	return nil
@@ -121,32 +110,15 @@ func detectLongPoll(ctx context.Context, app *instance, timeout time.Duration) (
 	return err
 }
 
-// waitUntilAvailable polls an app whose trial answered 503. The last request
-// succeeds, so it prefers a path for which the app probably has no handler.
-func (b *build) waitUntilAvailable(ctx context.Context, app *instance) error {
-	for _, path := range []string{unroutedProbePath, b.plan.LoadingPath} {
-		if wasUnavailable, _ := app.newClient().requestUntilAvailable(ctx, path); !wasUnavailable {
-			continue
-		}
-		b.plan.LoadingPath = path
-		if ctx.Err() != nil {
-			b.plan.LoadingPath = ""
-			b.recordUnfinishedWork(errAnsweringUnavailable)
-		}
-		return nil
-	}
-	return errNotLoading
-}
-
 // recordUnfinishedWork takes a result of waitUntilQuiescent.
 func (b *build) recordUnfinishedWork(work error) {
 	b.plan.IsNeverQuiescent = b.plan.IsNeverQuiescent || work != nil
 	switch {
 	case work == nil:
 	case b.spec.StartMode == driver.StartClone:
-		_ = b.reportHazard(fmt.Errorf("the app was still %w", work))
+		b.unfinishedWork = fmt.Errorf("the app was still %w", work)
 	default:
-		_ = b.reportHazard(fmt.Errorf("the app was still %w at the boot timeout of %s", work, b.plan.BootTimeout))
+		b.unfinishedWork = fmt.Errorf("the app was still %w at the boot timeout of %s", work, b.plan.BootTimeout)
 	}
 }
 
@@ -167,12 +139,8 @@ func (b *build) warmUpApp(ctx context.Context, app *instance) error {
 			continue
 		}
 		isRequested[path] = true
-		wasUnavailable, err := client.requestUntilAvailable(ctx, path)
-		if err != nil {
+		if err := client.repeatRequest(ctx, path, func(err error) bool { return errors.Is(err, errUnavailable) }); err != nil {
 			return fmt.Errorf("warm-up request: %w", err)
-		}
-		if wasUnavailable {
-			b.plan.LoadingPath = path
 		}
 	}
 	if omittedCount > 0 {

@@ -27,7 +27,7 @@ func suspendOnceIdle(t *testing.T, app driver.Instance, ignoresHazards bool) (dr
 func TestAppThatComparesProcessTimesIsNotRestored(t *testing.T) {
 	t.Parallel()
 	d, directory := startDriver(t, Config{}), copyTestApp(t, "procstat", "javac Server.java")
-	for command, expected := range map[string]struct{ bootReason, suspensionError string }{
+	for command, expected := range map[string]struct{ buildHazard, suspensionError string }{
 		"python3 app.py boot":                    {"holds a psutil.Process", "holds a psutil.Process"},
 		"python3 app.py request":                 {"", "holds a psutil.Process"},
 		"python3 app.py never":                   {},
@@ -39,9 +39,9 @@ func TestAppThatComparesProcessTimesIsNotRestored(t *testing.T) {
 	} {
 		t.Run(command, func(t *testing.T) {
 			t.Parallel()
-			spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "-c", "exec " + command}})
-			requireBootReason(t, spec, expected.bootReason)
-			require.Equal(t, expected.bootReason != "", spec.Snapshot.GetStartDecision().FailsAfterSleep)
+			spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "-c", "exec " + command}, StartMode: driver.StartAuto})
+			requireHazard(t, spec, expected.buildHazard)
+			require.Equal(t, expected.buildHazard != "", spec.Snapshot.GetStartDecision().FailsAfterSleep)
 			for _, ignoresHazards := range []bool{false, true} {
 				app := restoreSnapshot(t, d, spec)
 				require.Equal(t, "ok", callApp(t, app, "/", ""))

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
+	"sync"
 	"time"
 
 	"cirrus.example/cirrus/internal/driver"
@@ -41,10 +42,8 @@ func (p *bootPlan) waitUntilReady(ctx context.Context, app *instance) error {
 		if !gate.allowsProbe() {
 			return false
 		}
-		ctx, cancel := context.WithTimeout(ctx, min(acceptTimeout, p.BootTimeout/2))
-		defer cancel()
 		for _, app.address = range loopbackAddresses {
-			if isListening, isAccepted = app.newClient().probeListener(ctx, func(int) {}); isListening {
+			if isListening, isAccepted = app.probeUntilAccepted(ctx, min(acceptTimeout, p.BootTimeout/2)); isListening {
 				return true
 			}
 		}
@@ -66,6 +65,29 @@ func (p *bootPlan) waitUntilReady(ctx context.Context, app *instance) error {
 		return fmt.Errorf("the app was not ready within %s: %w", p.BootTimeout, err)
 	}
 	return err
+}
+
+// probeUntilAccepted is appClient.probeListener, but also returns once a process of the app holds the
+// connection. Some servers, such as Hypercorn, keep one open for seconds after an end-of-file without a request.
+func (i *instance) probeUntilAccepted(ctx context.Context, timeout time.Duration) (isListening, isAccepted bool) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel()
+	return i.newClient().probeListener(ctx, func(int) {
+		watcher.Go(func() {
+			for ticks := time.Tick(maxPollInterval); ; {
+				select {
+				case <-ctx.Done():
+					return
+				case <-ticks:
+				}
+				if counts, err := i.CountConnections(); err == nil && counts.QueuedCount == 0 && counts.AcceptedCount > 0 {
+					cancel() // waitUntilAccepting follows, because only a close sets isAccepted.
+				}
+			}
+		})
+	})
 }
 
 // waitUntilAccepting waits until the app has a listener whose accept queue is empty. The
@@ -92,16 +114,6 @@ func (c appClient) repeatRequest(ctx context.Context, path string, shouldRepeat 
 		return !shouldRepeat(err)
 	})
 	return lastError
-}
-
-// requestUntilAvailable sends GET path until its status is not 503, or ctx ends.
-func (c appClient) requestUntilAvailable(ctx context.Context, path string) (wasUnavailable bool, err error) {
-	err = c.repeatRequest(ctx, path, func(err error) bool {
-		isUnavailable := errors.Is(err, errUnavailable)
-		wasUnavailable = wasUnavailable || isUnavailable
-		return isUnavailable
-	})
-	return wasUnavailable, err
 }
 
 func hasConfiguredRequest(spec *driver.BuildSpec) bool {

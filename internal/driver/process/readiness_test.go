@@ -3,12 +3,12 @@
 package process
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestBootDoesNotWaitForTheCloseOfAnAcceptedProbe(t *testing.T) {
@@ -21,9 +21,5 @@ func TestBootDoesNotWaitForTheCloseOfAnAcceptedProbe(t *testing.T) {
 	spec := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"node", "-e", script}, StartMode: driver.StartBoot})
 	startTime := time.Now()
 	callApp(t, restoreSnapshot(t, d, spec), "/", "")
-	var violation error
-	if bootDuration := time.Since(startTime); bootDuration >= acceptTimeout {
-		violation = fmt.Errorf("the boot took %s, at least the acceptTimeout of %s", bootDuration, acceptTimeout)
-	}
-	knownbug.Expect(t, "a boot waits until the app closes the probe's connection", violation)
+	require.Less(t, time.Since(startTime), acceptTimeout)
 }

@@ -19,14 +19,14 @@ import (
 // A host uses only the stored snapshots and boot plans of its own class. Earlier releases cloned and
 // suspended apps for which that is unsafe, so their decisions must not survive an upgrade.
 func TestSnapshotsOfEarlierReleasesHaveAnotherClass(t *testing.T) {
-	for _, releasedSuffix := range []string{"-s1", "-s2", "-s3", "-s4"} {
+	for _, releasedSuffix := range []string{"-s1", "-s2", "-s3", "-s4", "-s5", "-s6", "-s7"} {
 		require.NotEqual(t, image.LocalClass()+releasedSuffix, new(Driver).CompatibilityClass())
 	}
 }
 
 // An image stores its restore program, which runs on the stub of whichever release has the same class.
 func TestSandboxVersionCoversWhatAStoredProgramDependsOn(t *testing.T) {
-	digestByVersion := map[int]string{5: "723f5435ca65a9ff", 6: "fbe5e1e5924756b6", 7: "fbe5e1e5924756b6"}
+	digestByVersion := map[int]string{5: "723f5435ca65a9ff", 6: "fbe5e1e5924756b6", 7: "fbe5e1e5924756b6", 8: "fbe5e1e5924756b6"}
 	stub, err := syscallvm.OpenExecutable()
 	require.NoError(t, err)
 	defer stub.Close()

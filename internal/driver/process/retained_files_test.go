@@ -114,7 +114,7 @@ func TestUpgradeOfALoadedSystemModuleEndsASuspendedInstance(t *testing.T) {
 	require.NoError(t, os.WriteFile(privateSystemDirectory+"/shop.py", []byte("import http.server as s; s.test(s.SimpleHTTPRequestHandler, port=8080)"), 0o644))
 	d := startDriver(t, Config{})
 	app := &statefulApp{T: t, driver: d, spec: buildSnapshot(t, d, driver.BuildSpec{
-		Command: []string{"python3", "-c", "import shop"}, Environment: []string{"PYTHONPATH=" + privateSystemDirectory}, StartMode: driver.StartBoot, BootReason: "stored reason",
+		Command: []string{"python3", "-c", "import shop"}, Environment: []string{"PYTHONPATH=" + privateSystemDirectory}, StartMode: driver.StartAuto,
 	})}
 	app.instance = restoreSnapshot(t, d, app.spec).(driver.Suspender)
 	app.resumeInstance(app.suspendInstance())

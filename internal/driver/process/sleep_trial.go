@@ -3,14 +3,14 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net/netip"
+	"slices"
 	"time"
 
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
 )
 
 const (
@@ -34,88 +34,27 @@ const (
 	sleepTrialTimeout     = 30 * time.Second
 	// replayFactor is the ratio of CPU times or of context switches, with and without a sleep, above which an app that is never idle replays ticks.
 	replayFactor = 4
-
-	// trialSaveTimeout bounds the attempts to save an app whose connections are in use.
-	trialSaveTimeout = 5 * time.Second
 )
 
 var errExitsAfterSleep = errors.New("exits when the app wakes from a long sleep")
 
 var errReplaysTicks = errors.New("the app stays busy after a long sleep, as a timer that replays its missed ticks does")
 
-// checkLongSleep reports a hazard if clones of the image at path misbehave after a long sleep.
-func (b *build) checkLongSleep(ctx context.Context, path string) error {
-	hazard, err := b.findSleepHazard(ctx, path)
-	if hazard == nil || err != nil {
+// checkLongSleep runs both kinds of sleepTrial for b.checkpointPath. It sets b.sleepHazard and b.plan.HasTimerIO.
+func (b *build) checkLongSleep(ctx context.Context) error {
+	source, err := b.driver.openSnapshot(b.checkpointPath, b.spec.EncryptionKey)
+	if err != nil {
 		return err
 	}
-	return attributeToApp(b.reportHazard(hazard))
-}
-
-// isBootChosen reports whether the user chose the mode driver.StartBoot, which turns automatic suspension off.
-func (b *build) isBootChosen() bool {
-	return b.spec.StartMode == driver.StartBoot && b.spec.BootReason == ""
-}
-
-// checkRunningAppSleep is checkBootedAppSleep for a copy of app. An app with outbound connections
-// is stopped first, because it may hold a lock for which a wake waits. Any other keeps running.
-func (b *build) checkRunningAppSleep(ctx context.Context, app *instance) error {
-	if b.isBootChosen() {
-		return nil
-	}
-	saveError := b.saveCopy(ctx, app, b.findPatches)
-	if saveError != nil || app.HasOutboundConnection() {
-		b.stopInstance(app)
-	}
-	return b.checkBootedAppSleep(ctx, saveError)
-}
-
-// saveCopy is saveCheckpoint for an app that may have connections. Only an isolated trial may restore the image.
-func (b *build) saveCopy(ctx context.Context, app *instance, findPatches patchFinder) (err error) {
-	awaited := make(chan struct{})
-	if app.HasOutboundConnection() {
-		close(awaited) // A wake may be waiting for the app's locks.
-	}
-	suspension := &checkpoint.Suspension{CheckAbort: ctx.Err, Awaited: awaited, VerifyConnection: func(_, _ netip.AddrPort, _ []byte) error { return nil }}
-	retries, cancel := context.WithTimeout(ctx, trialSaveTimeout)
-	defer cancel()
-	pollUntil(retries, func() bool {
-		err = b.saveCheckpoint(ctx, app.sandbox, suspension, findPatches)
-		return !isTransient(err)
-	})
-	return err
-}
-
-// checkBootedAppSleep sets b.plan.FailsAfterSleep for an app that boots, and so sleeps as a suspended
-// instance. saveError is the result of saveCheckpoint. It returns only failures of the host:
-// an app that cannot be saved now gets its first trial when it is suspended.
-func (b *build) checkBootedAppSleep(ctx context.Context, saveError error) error {
-	err := saveError
-	if err == nil && !b.plan.FailsAfterSleep {
-		_, err = b.findSleepHazard(ctx, b.checkpointPath)
-		b.plan.FailsAfterSleep = b.plan.FailsAfterSleep || err != nil
-	}
-	if err != nil && b.canFallBackToBoot(ctx, err) {
-		return nil
-	}
-	return err
-}
-
-// findSleepHazard runs both kinds of sleepTrial for the image at path. A hazard sets b.plan.FailsAfterSleep.
-func (b *build) findSleepHazard(ctx context.Context, path string) (hazard, err error) {
-	source, err := b.driver.openSnapshot(path, b.spec.EncryptionKey)
-	if err != nil {
-		return nil, err
-	}
 	defer source.Close()
-	trial := sleepTrial{driver: b.driver, source: source, spec: b.newTrialSpec(path), runsHook: true}
+	trial := sleepTrial{driver: b.driver, source: source, spec: b.newTrialSpec(b.checkpointPath), runsHook: true}
 	result, err := trial.findTimerHazard(ctx)
-	hazard, b.plan.HasTimerIO = result.hazard, result.hasTimerIO
+	hazard := result.hazard
 	if hazard == nil && err == nil {
-		hazard, err = trial.findLoadShedding(ctx, result.wallOffset, []string{unroutedProbePath, listRecordedRequests(&b.spec)[0][0]})
+		hazard, err = trial.findLoadShedding(ctx, result.wallOffset, []string{unroutedProbePath, b.getTrialPath()})
 	}
-	b.plan.FailsAfterSleep = b.plan.FailsAfterSleep || hazard != nil
-	return hazard, err
+	b.sleepHazard, b.plan.HasTimerIO = cmp.Or(b.sleepHazard, hazard), result.hasTimerIO
+	return err
 }
 
 // findTimerHazard finds a hazard if the app behaves worse after trialTimeAsleep than after no sleep. It sends no request.
@@ -123,10 +62,10 @@ func (t sleepTrial) findTimerHazard(ctx context.Context) (wakeObservation, error
 	result, err := t.observeWake(ctx, trialTimeAsleep, trialTimeAsleep)
 	if err == nil && errors.Is(result.hazard, errExitsAfterSleep) {
 		// File times do not follow the trial's wall clock, so a supervisor such as gunicorn 20 sees stale heartbeats.
-		// That excuses only an app with such a file. Another, such as Puma, also loses the process after a real sleep.
+		// That excuses only the processes with such a file. Another, such as a worker of Puma, is also lost after a real sleep.
 		var repeated wakeObservation
 		repeated, err = t.observeWake(ctx, trialTimeAsleep, 0)
-		if repeated.hasHeartbeatFile {
+		if !slices.ContainsFunc(result.lostPIDs, func(pid int) bool { return !slices.Contains(repeated.heartbeatPIDs, pid) }) {
 			result = repeated
 			result.hasTimerIO = true // A timer that compares the wall clock with an expiry does nothing in this trial.
 		}
@@ -156,10 +95,10 @@ type wakeObservation struct {
 	switchCount int
 	// hasTimerIO means that an overdue timer may have started I/O or work in the background, which a first request could overtake.
 	hasTimerIO bool
-	// hasStartedIO is the result of instance.hasStartedIO.
-	hasStartedIO bool
-	// hasHeartbeatFile is the result of Sandbox.HasHeartbeatFile.
-	hasHeartbeatFile bool
+	// lostPIDs are the saved processes that have exited.
+	lostPIDs []int
+	// heartbeatPIDs is the result of Sandbox.ListHeartbeatProcesses.
+	heartbeatPIDs []int
 	// wallOffset is how far the trial's wall clock was ahead.
 	wallOffset time.Duration
 }
@@ -205,10 +144,12 @@ func (t sleepTrial) inspectWake(ctx context.Context, monotonicOffset, wallOffset
 func (t sleepTrial) observeWake(ctx context.Context, monotonicOffset, wallOffset time.Duration) (result wakeObservation, err error) {
 	result.wallOffset = wallOffset
 	err = t.inspectWake(ctx, monotonicOffset, wallOffset, func(trial *instance) {
-		result.hazard = trial.findWakeHazard(ctx)
-		result.hasHeartbeatFile = trial.sandbox.HasHeartbeatFile()
-		result.hasStartedIO = trial.hasStartedIO()
-		result.hasTimerIO = result.hasStartedIO || trial.mayHaveDelegatedWork()
+		result.hazard = trial.waitForCatchUp(ctx)
+		if result.lostPIDs = trial.listLostProcesses(); len(result.lostPIDs) > 0 {
+			result.hazard = fmt.Errorf("process %d %w", result.lostPIDs[0], errExitsAfterSleep)
+		}
+		result.heartbeatPIDs = trial.sandbox.ListHeartbeatProcesses()
+		result.hasTimerIO = trial.hasStartedIO() || trial.mayHaveDelegatedWork()
 		if result.hazard == nil && trial.HasOutboundConnection() {
 			// A tick that waits for a reply delays the next ones until its connection fails. The app may exit for that failure.
 			trial.sandbox.DisableEgress()
@@ -238,14 +179,11 @@ func (i *instance) waitForCatchUp(ctx context.Context) error {
 	return nil
 }
 
-// findWakeHazard returns an error if the instance loses a process or stays busy.
-func (i *instance) findWakeHazard(ctx context.Context) error {
-	replayError := i.waitForCatchUp(ctx)
+// listLostProcesses returns the saved processes that have exited.
+func (i *instance) listLostProcesses() []int {
 	processes := i.sandbox.ListProcesses()
-	for _, pid := range i.snapshot.manifest.PIDs {
-		if process, exists := processes[pid]; !exists || process.IsExiting {
-			return fmt.Errorf("process %d %w", pid, errExitsAfterSleep)
-		}
-	}
-	return replayError
+	return slices.DeleteFunc(slices.Clone(i.snapshot.manifest.PIDs), func(pid int) bool {
+		process, exists := processes[pid]
+		return exists && !process.IsExiting
+	})
 }

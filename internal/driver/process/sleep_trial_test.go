@@ -3,7 +3,6 @@
 package process
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -14,7 +13,6 @@ import (
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestBootedAppThatReplaysTicksIsNotSuspended(t *testing.T) {
@@ -25,22 +23,21 @@ func TestBootedAppThatReplaysTicksIsNotSuspended(t *testing.T) {
 	startRemoteDatabase(t, "tick", "a timer of a trial instance reached the database")
 	d, directory := startDriver(t, Config{}), copyTestApp(t, "ticks", "javac Server.java")
 	for name, test := range map[string]struct {
-		command, expectedReason string
-		spec                    driver.BuildSpec
+		command string
+		spec    driver.BuildSpec
 	}{
-		"JVM with a connection": {"java Server TIMER HOST", "open connection", driver.BuildSpec{}},
-		"JVM with a generator":  {"java Server TIMER", "cannot be cloned", driver.BuildSpec{}},
-		"unknown runtime":       {"perl server.pl TIMER", "its runtime", driver.BuildSpec{}},
-		"periodic query":        {"python3 app.py TIMER HOST", "open connection", driver.BuildSpec{ReadinessPath: "/"}},
-		"rebuild":               {"perl server.pl TIMER", "stored reason", driver.BuildSpec{StartMode: driver.StartBoot, BootReason: "stored reason"}},
+		"JVM with a connection": {"java Server TIMER HOST", driver.BuildSpec{}},
+		"JVM":                   {"java Server TIMER", driver.BuildSpec{}},
+		"unknown runtime":       {"perl server.pl TIMER", driver.BuildSpec{}},
+		"periodic query":        {"python3 app.py TIMER HOST", driver.BuildSpec{ReadinessPath: "/"}},
 	} {
 		for timer, replaysTicks := range map[string]bool{"rate": true, "delay": false} {
 			t.Run(name+" at a fixed "+timer, func(t *testing.T) {
 				t.Parallel()
 				spec, isSuspended := test.spec, false
-				spec.ArtifactDirectory = directory
+				spec.ArtifactDirectory, spec.StartMode = directory, driver.StartAuto
 				spec.Command = strings.Fields(strings.NewReplacer("TIMER", timer, "HOST", sandboxtest.RemoteAddress).Replace(test.command))
-				if spec.ReadinessPath != "" { // Otherwise the offer depends on the duration of the boot.
+				if spec.ReadinessPath != "" {
 					spec.OfferInstance = func(app driver.Suspender, _ driver.RestoreSpec) {
 						suspended, err := app.Suspend(t.Context(), driver.SuspendSpec{Admit: func(driver.SuspensionCost) error { return nil }, OnPeerEvent: func(string) {}})
 						require.NoError(t, err)
@@ -50,7 +47,6 @@ func TestBootedAppThatReplaysTicksIsNotSuspended(t *testing.T) {
 					}
 				}
 				built := buildSnapshot(t, d, spec)
-				requireBootReason(t, built, test.expectedReason)
 				require.Equal(t, replaysTicks, built.Snapshot.GetStartDecision().FailsAfterSleep)
 				require.Equal(t, spec.OfferInstance != nil && !replaysTicks, isSuspended)
 			})
@@ -58,14 +54,14 @@ func TestBootedAppThatReplaysTicksIsNotSuspended(t *testing.T) {
 	}
 }
 
-func TestAppThatCatchesUpByTheWallClockIsNotCloned(t *testing.T) {
+func TestAppThatCatchesUpByTheWallClockIsNotSuspended(t *testing.T) {
 	t.Parallel()
 	d, directory := startDriver(t, Config{}), copyTestApp(t, "ticks", "true")
 	for _, clock := range []string{"clock_gettime", "gettimeofday", "time"} {
 		t.Run(clock, func(t *testing.T) {
 			t.Parallel()
-			built := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"python3", "clocks.py", clock, "1", "boot"}})
-			requireBootReason(t, built, "missed ticks")
+			built := buildSnapshot(t, d, driver.BuildSpec{StartMode: driver.StartAuto, ArtifactDirectory: directory, Command: []string{"python3", "clocks.py", clock, "1", "boot"}})
+			requireHazard(t, built, "missed ticks")
 			require.True(t, built.Snapshot.GetStartDecision().FailsAfterSleep)
 		})
 	}
@@ -86,16 +82,16 @@ while True:
 // The trial whose wall clock is unchanged excuses only gunicorn 20.
 func TestSupervisorThatKillsByTheWallClockIsNotRestored(t *testing.T) {
 	t.Parallel()
-	built := buildSnapshot(t, startDriver(t, Config{}), driver.BuildSpec{Command: []string{"python3", "-c", wallClockSupervisor}})
-	requireBootReason(t, built, errExitsAfterSleep.Error())
+	built := buildSnapshot(t, startDriver(t, Config{}), driver.BuildSpec{StartMode: driver.StartAuto, Command: []string{"python3", "-c", wallClockSupervisor}})
+	requireHazard(t, built, errExitsAfterSleep.Error())
 	require.True(t, built.Snapshot.GetStartDecision().FailsAfterSleep)
 }
 
 func TestUnrelatedUnlinkedFileExcusesNoLostWorker(t *testing.T) {
 	t.Parallel()
 	const script = `import os; os.open("/tmp/scratch", os.O_CREAT); os.unlink("/tmp/scratch")` + wallClockSupervisor
-	built := buildSnapshot(t, startDriver(t, Config{}), driver.BuildSpec{Command: []string{"python3", "-c", script}})
-	requireBootReason(t, built, errExitsAfterSleep.Error())
+	built := buildSnapshot(t, startDriver(t, Config{}), driver.BuildSpec{StartMode: driver.StartAuto, Command: []string{"python3", "-c", script}})
+	requireHazard(t, built, errExitsAfterSleep.Error())
 	require.True(t, built.Snapshot.GetStartDecision().FailsAfterSleep)
 }
 
@@ -105,7 +101,7 @@ func TestDistributionsGunicornSurvivesTheTrial(t *testing.T) {
 	for workerClass, app := range map[string]string{"sync": "wsgiref.simple_server:demo_app", "uvicorn.workers.UvicornWorker": "starlette.applications:Starlette()"} {
 		t.Run(workerClass, func(t *testing.T) {
 			t.Parallel()
-			built := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"gunicorn", "--workers", "2", "--worker-class", workerClass, app}})
+			built := buildSnapshot(t, d, driver.BuildSpec{StartMode: driver.StartAuto, Command: []string{"gunicorn", "--workers", "2", "--worker-class", workerClass, app}})
 			require.False(t, built.Snapshot.GetStartDecision().FailsAfterSleep)
 		})
 	}
@@ -129,14 +125,14 @@ class Proxy(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
         self.send_error(502 if is_stale() else 404)
 http.server.HTTPServer(("", 8080), Proxy).serve_forever()`
-	requireBootReason(t, buildSnapshot(t, startDriver(t, Config{}), driver.BuildSpec{Command: []string{"python3", "-c", script}}), "")
+	requireHazard(t, buildSnapshot(t, startDriver(t, Config{}), driver.BuildSpec{StartMode: driver.StartAuto, Command: []string{"python3", "-c", script}}), "")
 }
 
 func TestSuspendedInstanceGetsATrialOfItsNewTimers(t *testing.T) {
 	t.Parallel()
 	d := startDriver(t, Config{})
 	d.suspendedTrialTimeout = time.Hour // A loaded machine must not cancel the trials.
-	spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: copyTestApp(t, "ticks", "true"), Command: []string{"python3", "clocks.py", "monotonic", "1", "/start"}})
+	spec := buildSnapshot(t, d, driver.BuildSpec{StartMode: driver.StartAuto, ArtifactDirectory: copyTestApp(t, "ticks", "true"), Command: []string{"python3", "clocks.py", "monotonic", "1", "/start"}})
 	require.False(t, spec.Snapshot.GetStartDecision().FailsAfterSleep)
 	suspendAfterRequest := func(path string, onHazard func(error)) *suspendedInstance {
 		app := restoreSnapshot(t, d, spec).(driver.Suspender)
@@ -174,17 +170,20 @@ func TestNoTrialStartsLongAfterASuspension(t *testing.T) {
 
 func TestAppThatIsNeverIdleIsJudgedByItsWork(t *testing.T) {
 	const small, large = 100 * time.Millisecond, 2 * time.Second
+	observe := func(hazard error, cpuTime time.Duration, switchCount int) wakeObservation {
+		return wakeObservation{hazard: hazard, cpuTime: cpuTime, switchCount: switchCount}
+	}
 	for name, test := range map[string]struct {
 		afterSleep, baseline wakeObservation
 		isWorse              bool
 	}{
-		"busy only after a sleep":     {wakeObservation{errReplaysTicks, small, 2000, false, false, false, 0}, wakeObservation{nil, small, 2000, false, false, false, 0}, true},
-		"fast timer, fixed rate":      {wakeObservation{errReplaysTicks, large, 2000, false, false, false, 0}, wakeObservation{errReplaysTicks, small, 2000, false, false, false, 0}, true},
-		"fast timer, fixed delay":     {wakeObservation{errReplaysTicks, small, 2000, false, false, false, 0}, wakeObservation{errReplaysTicks, small, 2000, false, false, false, 0}, false},
-		"fast timer and a collection": {wakeObservation{errReplaysTicks, 5 * small, 2000, false, false, false, 0}, wakeObservation{errReplaysTicks, small, 2000, false, false, false, 0}, false},
-		"replay with sleep(0)":        {wakeObservation{errReplaysTicks, 2 * small, 30000, false, false, false, 0}, wakeObservation{errReplaysTicks, small, 2000, false, false, false, 0}, true},
-		"busy loop":                   {wakeObservation{errReplaysTicks, large, 2000, false, false, false, 0}, wakeObservation{errReplaysTicks, large, 2000, false, false, false, 0}, false},
-		"exit only after a sleep":     {wakeObservation{errExitsAfterSleep, 0, 2000, false, false, false, 0}, wakeObservation{errReplaysTicks, small, 2000, false, false, false, 0}, true},
+		"busy only after a sleep":     {observe(errReplaysTicks, small, 2000), observe(nil, small, 2000), true},
+		"fast timer, fixed rate":      {observe(errReplaysTicks, large, 2000), observe(errReplaysTicks, small, 2000), true},
+		"fast timer, fixed delay":     {observe(errReplaysTicks, small, 2000), observe(errReplaysTicks, small, 2000), false},
+		"fast timer and a collection": {observe(errReplaysTicks, 5*small, 2000), observe(errReplaysTicks, small, 2000), false},
+		"replay with sleep(0)":        {observe(errReplaysTicks, 2*small, 30000), observe(errReplaysTicks, small, 2000), true},
+		"busy loop":                   {observe(errReplaysTicks, large, 2000), observe(errReplaysTicks, large, 2000), false},
+		"exit only after a sleep":     {observe(errExitsAfterSleep, 0, 2000), observe(errReplaysTicks, small, 2000), true},
 	} {
 		require.Equal(t, test.isWorse, test.afterSleep.isWorseThan(test.baseline), name)
 	}
@@ -200,7 +199,6 @@ func TestAppThatTakesSleepForOverloadIsNotRestored(t *testing.T) {
 	for name, test := range map[string]struct{ prologue, expectedReason string }{
 		"monotonic clock":     {`const clock = performance` + shedding, "503 after a long sleep"},
 		"wall clock":          {`const clock = Date` + shedding, "503 after a long sleep"},
-		"app that boots":      {`const clock = Date, cacheHexString = true` + shedding, "bson"},
 		"another status":      {`const clock = Date, getStatus = () => isOverloaded ? 429 : 200;`, "429 after a long sleep"},
 		"only routed paths":   {`const clock = Date, getStatus = (path) => path != "/" ? 404 : isOverloaded ? 503 : 200;`, "503 after a long sleep"},
 		"known package":       {`const clock = Date, getStatus = () => 200, message = "Maximum lag should be greater than 10ms. ≥";`, "toobusy-js"},
@@ -208,8 +206,8 @@ func TestAppThatTakesSleepForOverloadIsNotRestored(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			spec := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"node", "-e", test.prologue + server}})
-			requireBootReason(t, spec, test.expectedReason)
+			spec := buildSnapshot(t, d, driver.BuildSpec{StartMode: driver.StartAuto, Command: []string{"node", "-e", test.prologue + server}})
+			requireHazard(t, spec, test.expectedReason)
 			require.Equal(t, test.expectedReason != "", spec.Snapshot.GetStartDecision().FailsAfterSleep)
 		})
 	}
@@ -218,13 +216,13 @@ func TestAppThatTakesSleepForOverloadIsNotRestored(t *testing.T) {
 func TestGunicornHeartbeatFileExcusesNoOtherSupervisor(t *testing.T) {
 	t.Parallel()
 	// An empty, unlinked file with mode 0 is what gunicorn keeps for each worker.
-	const script = `import os; os.open("/tmp/heartbeat", os.O_CREAT, 0); os.unlink("/tmp/heartbeat")` + wallClockSupervisor
-	d := startDriver(t, Config{})
-	knownbug.ExpectInAnyAttempt(t, "beside gunicorn, a supervisor that kills by the wall clock passes the sleep trial", func() error {
-		built := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"python3", "-c", script}})
-		if decision := built.Snapshot.GetStartDecision(); !decision.FailsAfterSleep {
-			return fmt.Errorf("FailsAfterSleep is false, and the start mode is %v", decision.Mode)
-		}
-		return nil
-	})
+	const script = `
+import os, signal
+if os.fork() == 0:
+    os.open("/tmp/heartbeat", os.O_CREAT, 0)
+    os.unlink("/tmp/heartbeat")
+    signal.pause()` + wallClockSupervisor
+	built := buildSnapshot(t, startDriver(t, Config{}), driver.BuildSpec{StartMode: driver.StartAuto, Command: []string{"python3", "-c", script}})
+	requireHazard(t, built, errExitsAfterSleep.Error())
+	require.True(t, built.Snapshot.GetStartDecision().FailsAfterSleep)
 }

@@ -86,10 +86,6 @@ type snapshot struct {
 	hasUnansweredTimer atomic.Bool
 	// lastLoadBytes is what the pager loaded for the latest wake.
 	lastLoadBytes atomic.Int64
-	// unavailableStartCount counts the calls of RecordUnavailableStart.
-	unavailableStartCount atomic.Uint32
-	// loadingDelay is zero, or the time.Duration that waitForLoadingTimers has measured.
-	loadingDelay atomic.Int64
 	// hasUpperArchive means that each restore extracts the attachment's files into its own sandbox.
 	hasUpperArchive bool
 }
@@ -99,8 +95,6 @@ func (s *snapshot) CopyHistory(previous driver.Snapshot) {
 	source := previous.(*snapshot)
 	s.hasUnansweredTimer.Store(source.hasUnansweredTimer.Load())
 	s.lastLoadBytes.Store(source.lastLoadBytes.Load())
-	s.unavailableStartCount.Store(source.unavailableStartCount.Load())
-	s.loadingDelay.Store(source.loadingDelay.Load())
 }
 
 // OpenSnapshot implements driver.Driver.
@@ -114,9 +108,7 @@ func (d *Driver) OpenSnapshot(path string, key driver.EncryptionKey) (driver.Sna
 
 func (d *Driver) openSnapshot(path string, key driver.EncryptionKey) (*snapshot, error) {
 	if plan, err := readBootPlan(path, key); err == nil {
-		start := driver.StartDecision{
-			Mode: driver.StartBoot, Reason: plan.Reason, FailsAfterSleep: plan.FailsAfterSleep, NeedsHookAtEachWake: plan.NeedsHookAtEachWake, BootTimeout: plan.BootTimeout,
-		}
+		start := driver.StartDecision{Mode: driver.StartBoot, Reason: plan.Reason, FailsAfterSleep: plan.FailsAfterSleep, BootTimeout: plan.BootTimeout}
 		return &snapshot{manifest: intern.ShareValue(manifest{Start: start, FootprintBytes: plan.FootprintBytes}), secrets: newSecretList(plan.Secrets)}, nil
 	} else if !errors.Is(err, errNotBootPlan) {
 		return nil, err

@@ -4,6 +4,7 @@ package process
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"net"
 	"os"
@@ -74,36 +75,35 @@ func TestStartModeGivesCorrectAnswersOnEveryWake(t *testing.T) {
 	defer subtests.Wait()
 	startSubtest := func(name string, run func(*testing.T)) { subtests.Go(func() { t.Run(name, run) }) }
 
-	const connectionReason = "the app has an open connection to " + databaseAddress
-	shortTimeout, forcedBoot := driver.BuildSpec{BootTimeout: 4 * time.Second}, driver.BuildSpec{StartMode: driver.StartBoot}
 	environment := []string{"DATABASE_ADDRESS=" + databaseAddress}
-	warmup := driver.BuildSpec{WarmupPaths: []string{"/query"}}
+	shortTimeout, warmup := driver.BuildSpec{BootTimeout: 4 * time.Second}, driver.BuildSpec{WarmupPaths: []string{"/query"}}
+	readiness := driver.BuildSpec{ReadinessPath: "/boot-id"}
 	for name, test := range map[string]struct {
 		bootStep       string
 		spec           driver.BuildSpec
-		expectedMode   driver.StartMode
-		expectedReason string
+		expectedHazard string
 	}{
-		"connection on first use":   {"none", driver.BuildSpec{}, driver.StartClone, "can be cloned"},
-		"connection at boot":        {"connect", driver.BuildSpec{}, driver.StartBoot, connectionReason},
-		"connection in the warm-up": {"none", warmup, driver.StartBoot, connectionReason},
-		"migration":                 {"migrate", driver.BuildSpec{}, driver.StartClone, "can be cloned"},
-		"migration at each boot":    {"migrate", forcedBoot, driver.StartBoot, "start_mode is boot"},
-		"slow query":                {"slow query", driver.BuildSpec{}, driver.StartBoot, connectionReason},
-		"computation":               {"compute", driver.BuildSpec{}, driver.StartClone, "can be cloned"},
-		"timer":                     {"sleep", driver.BuildSpec{}, driver.StartClone, "can be cloned"},
-		"timer and connection":      {"connect and sleep", driver.BuildSpec{}, driver.StartBoot, connectionReason},
-		"timer and warm-up":         {"sleep", warmup, driver.StartBoot, connectionReason},
-		"endless computation":       {"compute forever", shortTimeout, driver.StartBoot, "still using the CPU or the disk at the boot timeout of 4s"},
-		"unanswered query":          {"unanswered query", shortTimeout, driver.StartBoot, "still waiting for a reply from " + databaseAddress},
+		"connection on first use":   {"none", driver.BuildSpec{}, ""},
+		"connection at boot":        {"connect", driver.BuildSpec{}, ""},
+		"connection in the warm-up": {"none", warmup, ""},
+		"migration":                 {"migrate", driver.BuildSpec{}, ""},
+		"migration at each boot":    {"migrate", driver.BuildSpec{StartMode: driver.StartBoot}, ""},
+		"migration before a clone":  {"migrate", driver.BuildSpec{StartMode: driver.StartClone}, ""},
+		"slow query":                {"slow query", readiness, ""},
+		"computation":               {"compute", driver.BuildSpec{}, ""},
+		"timer":                     {"sleep", readiness, ""},
+		"timer and connection":      {"connect and sleep", readiness, ""},
+		"timer and warm-up":         {"sleep", driver.BuildSpec{WarmupPaths: []string{"/boot-id"}, StartMode: driver.StartClone}, ""},
+		"endless computation":       {"compute forever", shortTimeout, "still using the CPU or the disk at the boot timeout of 4s"},
+		"unanswered query":          {"unanswered query", shortTimeout, "still waiting for a reply from " + databaseAddress},
 	} {
 		startSubtest(name, func(t *testing.T) {
 			test.spec.ArtifactDirectory, test.spec.Command = directory, []string{"./loading", test.bootStep}
-			test.spec.Environment = environment
+			test.spec.Environment, test.spec.StartMode = environment, cmp.Or(test.spec.StartMode, driver.StartAuto)
 			spec := buildSnapshot(t, d, test.spec)
-			decision := spec.Snapshot.GetStartDecision()
-			require.Equal(t, test.expectedMode, decision.Mode, decision.Reason)
-			require.Contains(t, decision.Reason, test.expectedReason)
+			isCloned := test.spec.StartMode == driver.StartClone
+			require.Equal(t, isCloned, spec.Snapshot.GetStartDecision().Mode == driver.StartClone)
+			requireHazard(t, spec, test.expectedHazard)
 			var bootIDs [2]string
 			for index := range bootIDs {
 				woken := restoreSnapshot(t, d, spec)
@@ -111,54 +111,50 @@ func TestStartModeGivesCorrectAnswersOnEveryWake(t *testing.T) {
 				bootIDs[index] = callApp(t, woken, "/boot-id", "")
 				woken.Stop(0)
 			}
-			require.Equal(t, test.expectedMode == driver.StartClone, bootIDs[0] == bootIDs[1])
+			require.Equal(t, isCloned, bootIDs[0] == bootIDs[1])
 		})
 	}
-	startSubtest("requested clone names the hazard", func(t *testing.T) {
-		spec := buildSnapshot(t, d, driver.BuildSpec{
-			ArtifactDirectory: directory, Command: []string{"./loading", "compute forever"}, StartMode: driver.StartClone, WarmupPaths: []string{"/boot-id"},
+	for bootStep, expectedHazard := range map[string]string{
+		"compute forever": "the app was still using the CPU or the disk",
+		"connect":         "the app has an open connection to " + databaseAddress,
+	} {
+		startSubtest("requested clone names the hazard: "+bootStep, func(t *testing.T) {
+			spec := buildSnapshot(t, d, driver.BuildSpec{
+				ArtifactDirectory: directory, Command: []string{"./loading", bootStep}, Environment: environment,
+				StartMode: driver.StartClone, WarmupPaths: []string{"/boot-id"},
+			})
+			require.Equal(t, driver.StartDecision{Mode: driver.StartClone, Reason: "start_mode is clone, although " + expectedHazard}, spec.Snapshot.GetStartDecision())
 		})
-		require.Equal(t, driver.StartDecision{Mode: driver.StartClone, Reason: "start_mode is clone, although the app was still using the CPU or the disk"}, spec.Snapshot.GetStartDecision())
-	})
+	}
 	startSubtest("wakes do not wait for a long poll", func(t *testing.T) {
-		spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"./loading", "long poll"}, Environment: environment})
+		spec := buildSnapshot(t, d, driver.BuildSpec{
+			ArtifactDirectory: directory, Command: []string{"./loading", "long poll"}, Environment: environment, StartMode: driver.StartAuto,
+		})
 		plan, err := readBootPlan(spec.SnapshotPath, spec.EncryptionKey)
 		require.NoError(t, err)
 		require.Zero(t, plan.QuiescenceTimeout)
-		require.Empty(t, plan.LoadingPath)
 	})
 	startSubtest("an unrecognized long poll ends the build before the boot timeout", func(t *testing.T) {
 		spec := buildSnapshot(t, d, driver.BuildSpec{
-			ArtifactDirectory: directory, Command: []string{"./loading", "unanswered query"}, Environment: environment, BootTimeout: 24 * time.Second,
+			ArtifactDirectory: directory, Command: []string{"./loading", "unanswered query"}, Environment: environment,
+			BootTimeout: 24 * time.Second, StartMode: driver.StartAuto,
 		})
-		requireBootReason(t, spec, "as in a long poll")
+		requireHazard(t, spec, "as in a long poll")
 		require.Equal(t, "done\n", callApp(t, restoreSnapshot(t, d, spec), "/query", ""))
-	})
-	startSubtest("wakes wait for long work that no probe shows", func(t *testing.T) {
-		spec := buildSnapshot(t, d, driver.BuildSpec{
-			ArtifactDirectory: directory, Command: []string{"./loading", "compute"}, Environment: []string{environment[0], "HAS_ONE_ROUTE=1"}, StartMode: driver.StartBoot,
-		})
-		require.Equal(t, "done\n", callApp(t, restoreSnapshot(t, d, spec), "/query", ""))
-	})
-	startSubtest("traffic of the boot does not cancel the probe", func(t *testing.T) {
-		spec := buildSnapshot(t, d, driver.BuildSpec{
-			ArtifactDirectory: directory, Command: []string{"./loading", "query beside traffic"}, Environment: []string{environment[0], "UNAVAILABLE_DELAY=100ms"},
-		})
-		require.Equal(t, "done\n", callApp(t, restoreSnapshot(t, d, spec), "/query", ""))
-	})
-	startSubtest("endless 503", func(t *testing.T) {
-		spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"./loading", "sleep forever"}, BootTimeout: shortTimeout.BootTimeout})
-		require.Equal(t, driver.StartBoot, spec.Snapshot.GetStartDecision().Mode)
-		require.Equal(t, "the app was still answering with status 503 at the boot timeout of 4s", spec.Snapshot.GetStartDecision().Reason)
 	})
 }
 
-func TestStateThatCannotBeSavedSelectsBoot(t *testing.T) {
+func TestAppWhoseStateCannotBeSavedBoots(t *testing.T) {
 	d := startDriver(t, Config{})
 	for script, expectedReason := range map[string]string{"mkfifo queue": `"queue"`, "truncate -s 1T sparse": "written during boot exceed"} {
-		spec := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"sh", "-c", script + "; exec ./probe"}, AfterRestorePath: "/hook"})
-		require.Equal(t, driver.StartBoot, spec.Snapshot.GetStartDecision().Mode)
-		require.Contains(t, spec.Snapshot.GetStartDecision().Reason, expectedReason)
+		spec := buildSnapshot(t, d, driver.BuildSpec{
+			Command: []string{"sh", "-c", script + "; exec ./probe"}, AfterRestorePath: "/hook", StartMode: driver.StartAuto,
+			OfferInstance: func(driver.Suspender, driver.RestoreSpec) {
+				t.Error("the build offers an instance that cannot be saved")
+			},
+		})
+		requireHazard(t, spec, expectedReason)
+		require.False(t, spec.Snapshot.GetStartDecision().FailsAfterSleep, "a later instance may have released that state")
 		booted := restoreSnapshot(t, d, spec)
 		require.Equal(t, "1", callApp(t, booted, "/hook-count", ""))
 		require.False(t, booted.IsCrashing())
@@ -167,36 +163,67 @@ func TestStateThatCannotBeSavedSelectsBoot(t *testing.T) {
 	}
 }
 
-func TestAppThatBootsWithoutAConnectionNeedsItsHookAtEachWake(t *testing.T) {
+func TestBuildSuspendsAnInstanceAfterItsWarmUpAndHook(t *testing.T) {
 	t.Parallel()
 	if !sandboxtest.EnterPrivateNetwork(t) {
 		return
 	}
 	startRemoteDatabase(t, "", "the database received an empty query")
 	d := startDriver(t, Config{})
-	const drawValue, connect = "Math.random()", `net.connect(...process.env.DATABASE_ADDRESS.split(":").reverse())`
-	for name, test := range map[string]struct {
-		script, hookPath, storedReason string
-		expected                       bool
-	}{
-		"random value":  {drawValue, "/hook", "", true},
-		"stored reason": {drawValue, "/hook", "stored reason", true},
-		"no hook":       {drawValue, "", "", false},
-		"connection":    {connect, "/hook", "", false},
+	const server = `; console.log("booted"); const requests = [];
+		http.createServer((request, response) => response.end(String((requests.push(request.method + " " + request.url), requests)))).listen(8080)`
+	const connect = `net.connect(...process.env.DATABASE_ADDRESS.split(":").reverse()).on("error", () => {})`
+	for prologue, expectedBootCount := range map[string]int{"": 1, connect: 2} {
+		var suspended driver.Suspended
+		var output outputTail
+		spec := buildSnapshot(t, d, driver.BuildSpec{
+			Command: []string{"node", "-e", prologue + server}, Environment: []string{"DATABASE_ADDRESS=" + databaseAddress},
+			StartMode: driver.StartAuto, WarmupPaths: []string{"/warm"}, AfterRestorePath: "/hook", Log: output.writeChunk,
+			OfferInstance: func(app driver.Suspender, spec driver.RestoreSpec) {
+				app.Reassign(spec)
+				var err error
+				suspended, err = suspendOnceIdle(t, app, false)
+				require.NoError(t, err)
+			},
+		})
+		require.NotNil(t, suspended)
+		resumed, err := suspended.Resume(t.Context(), spec)
+		require.NoError(t, err)
+		require.Equal(t, "GET /warm,POST /hook,GET /?argument=", callApp(t, resumed, "/", ""))
+		require.Equal(t, "POST /hook,GET /?argument=", callApp(t, restoreSnapshot(t, d, spec), "/", ""))
+		require.Equal(t, expectedBootCount, strings.Count(output.String(), "booted"))
+	}
+}
+
+func TestSlowSaveOfABuildIsAborted(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	d.maxPauseDuration = time.Nanosecond
+	requireHazard(t, buildSnapshot(t, d, driver.BuildSpec{StartMode: driver.StartAuto}), "the checkpoint took longer than 1ns")
+}
+
+func TestBuildWarnsOfAFailedTrialRequest(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	for handler, expectedWarning := range map[string]string{
+		"response.end()":                "",
+		"response.writeHead(404).end()": "",
+		"response.writeHead(500).end()": "a trial instance answered GET / with status 500",
+		"response.writeHead(503).end()": "a trial instance answered GET / with status 503",
+		"process.exit(1)":               "a trial instance exited during GET /",
 	} {
-		isOffered := false
-		spec := driver.BuildSpec{
-			Command:     []string{"node", "-e", test.script + `.on?.("error", () => {}); http.createServer((_, response) => response.end()).listen(8080)`},
-			Environment: []string{"DATABASE_ADDRESS=" + databaseAddress}, AfterRestorePath: test.hookPath, BootReason: test.storedReason,
-			OfferInstance: func(driver.Suspender, driver.RestoreSpec) { isOffered = true },
+		for _, mode := range []driver.StartMode{driver.StartAuto, driver.StartClone} {
+			t.Run(handler+" "+string(mode), func(t *testing.T) {
+				t.Parallel()
+				var warning string
+				buildSnapshot(t, d, driver.BuildSpec{
+					Command:   []string{"node", "-e", "http.createServer((_, response) => " + handler + ").listen(8080)"},
+					StartMode: mode, OnWarning: func(message string) { warning = message },
+				})
+				require.Equal(t, expectedWarning != "", warning != "", warning)
+				require.Contains(t, warning, expectedWarning)
+			})
 		}
-		if test.storedReason != "" {
-			spec.StartMode = driver.StartBoot
-		}
-		decision := buildSnapshot(t, d, spec).Snapshot.GetStartDecision()
-		require.Equal(t, driver.StartBoot, decision.Mode, name)
-		require.Equal(t, test.expected, decision.NeedsHookAtEachWake, name)
-		require.False(t, test.expected && isOffered, "%s: the deploy leaves a suspended instance", name)
 	}
 }
 

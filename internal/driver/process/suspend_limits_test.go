@@ -257,7 +257,7 @@ func TestSuspendedInstanceOutlastsTheSurvivalDeadlineWithoutItsLocks(t *testing.
 func TestSlowCheckpointLeavesTheAppRunning(t *testing.T) {
 	t.Parallel()
 	app := startStatefulApp(t, driver.StartBoot)
-	app.driver.checkpointTimeout = 4 * time.Second
+	app.driver.checkpointTimeout, app.driver.maxPauseDuration = 4*time.Second, 4*time.Second
 	ctx := &abortingContext{Context: context.Background(), remainingCount: math.MaxInt}
 	ctx.onCheck = func() {
 		if math.MaxInt-ctx.remainingCount == 10 { // The app is stopped by then.

@@ -35,9 +35,6 @@ var errTrialExited = errors.New("the app exited right after a restore")
 // writeOutput writes the snapshot with the working set of a first request, and
 // verifies that the result restores.
 func (b *build) writeOutput(ctx context.Context, checkpointPath string) error {
-	if err := b.checkLongSleep(ctx, checkpointPath); err != nil {
-		return err
-	}
 	err := b.recordWorkingSet(ctx, checkpointPath, listRecordedRequests(&b.spec))
 	if errors.Is(err, errTrialExited) {
 		// An app that a request ends is still deployable.
@@ -64,7 +61,7 @@ func (b *build) addTrialResult(output io.Writer, input io.Reader) error {
 	if err != nil {
 		return err
 	}
-	decoded.HasTimerIO = b.plan.HasTimerIO
+	decoded.HasTimerIO, decoded.Start = b.plan.HasTimerIO, b.describeCloneDecision()
 	if err := json.NewEncoder(output).Encode(decoded); err != nil {
 		return err
 	}
@@ -124,14 +121,13 @@ func (b *build) recordOverdueTimers(ctx context.Context, checkpointPath string, 
 
 func (b *build) recordInstance(ctx context.Context, checkpointPath string, paths []string, recorder *workingset.Recorder) error {
 	// The user did not ask for a default request, so it must have no effect outside the trial.
-	options, isUnavailable := restoreOptions{mode: plan.Recording, disablesEgress: !hasConfiguredRequest(&b.spec)}, false
+	options := restoreOptions{mode: plan.Recording, disablesEgress: !hasConfiguredRequest(&b.spec)}
 	// As in a wake, the first request is sent during the restore, so it reaches the same worker.
-	err := b.startTrial(ctx, checkpointPath, options, func(trial *instance) error {
+	return b.startTrial(ctx, checkpointPath, options, func(trial *instance) error {
 		requestContext, cancel := context.WithTimeout(ctx, recordingTimeout)
 		defer cancel()
 		for _, path := range paths {
-			err := trial.newClient().sendRequest(requestContext, http.MethodGet, path) // a failed request touches pages too
-			isUnavailable = isUnavailable || errors.Is(err, errUnavailable)
+			_ = trial.newClient().sendRequest(requestContext, http.MethodGet, path) // a failed request touches pages too
 		}
 		if err := waitUntilResumed(ctx, trial); err != nil {
 			return err
@@ -145,10 +141,6 @@ func (b *build) recordInstance(ctx context.Context, checkpointPath string, paths
 		}
 		return err
 	})
-	if err == nil && isUnavailable && options.disablesEgress {
-		return b.probeCheckpoint(ctx) // A failed connection may have caused that status.
-	}
-	return err
 }
 
 func describeTrialExit(trial *instance) error {

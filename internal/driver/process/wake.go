@@ -3,10 +3,7 @@
 package process
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -76,22 +73,4 @@ func (d *Driver) addResidentPages(woken *instance) {
 
 func (d *Driver) isSystemFile(path string) bool {
 	return slices.ContainsFunc(d.poolConfig.BindPaths, func(directory string) bool { return strings.HasPrefix(path, directory+"/") })
-}
-
-// measureWake reports the time from the start of a restore to the end of its first response, if there is one.
-func (b *build) measureWake(ctx context.Context) error {
-	if b.spec.OnWakeMeasured == nil {
-		return nil
-	}
-	path := cmp.Or(cmp.Or(b.spec.WarmupPaths...), b.spec.ReadinessPath, defaultProbePath)
-	return b.runTrial(ctx, b.spec.OutputPath, restoreOptions{disablesEgress: !hasConfiguredRequest(&b.spec)}, func(trial *instance) error {
-		ctx, cancel := context.WithTimeout(ctx, recordingTimeout)
-		defer cancel()
-		err := trial.newClient().sendRequest(ctx, http.MethodGet, path)
-		if _, isResponse := errors.AsType[statusError](err); err == nil || isResponse {
-			b.spec.OnWakeMeasured(time.Since(trial.createTime))
-			b.driver.addResidentPages(trial)
-		}
-		return nil
-	})
 }

@@ -47,7 +47,7 @@ func TestDefaultWarmupRunsNoHandler(t *testing.T) {
 		t.Parallel()
 		var body string
 		buildSnapshot(t, d, driver.BuildSpec{
-			ArtifactDirectory: directory, Command: []string{"java", classLog, "Server", "with-generator"},
+			ArtifactDirectory: directory, Command: []string{"java", classLog, "Server"}, StartMode: driver.StartAuto,
 			OfferInstance: func(app driver.Suspender, _ driver.RestoreSpec) { body = callApp(t, app, "/", "") },
 		})
 		require.Equal(t, "handled 1, warm true, markers 0", body)

@@ -14,7 +14,6 @@ import (
 
 // patchGoReadBuffer discards the bytes that math/rand.Read has kept from its last value. The global Rand has two
 // interfaces that each point to a runtimeSource, and then readVal and readPos.
-// The first call of a function of math/rand allocates it, so its existence is a hazard.
 func patchGoReadBuffer(space *memory.Space) {
 	const maxUnreadCount, countOffset = 6, 5 * memory.WordSize
 	isRuntimeSource := map[uint64]bool{}
@@ -37,7 +36,6 @@ func patchGoReadBuffer(space *memory.Space) {
 			isRuntimeSource[sourceType] = hasTypeName(space, sourceType, "*rand.runtimeSource")
 		}
 		if isRuntimeSource[sourceType] {
-			space.ReportHazard("the app used math/rand before the snapshot")
 			if unreadCount := readField(5); unreadCount > 0 && unreadCount <= maxUnreadCount && readField(4)>>(8*unreadCount+7) == 0 {
 				space.PatchInteger(address+countOffset, 1, 0)
 			}

@@ -2,16 +2,11 @@ package reseed
 
 import (
 	"encoding/binary"
-	"path"
-	"regexp"
 	"slices"
 	"unicode/utf8"
 
 	"cirrus.example/cirrus/internal/driver/reseed/memory"
-	"cirrus.example/cirrus/internal/driver/reseed/preload"
 )
-
-var pythonName = regexp.MustCompile(`^python(3[.0-9]*t?)?$`)
 
 // pythonGenerator is an instance of random.Random: an object header that ends with
 // ob_type, `int index` and `uint32_t state[624]`.
@@ -43,38 +38,8 @@ func (g pythonGenerator) readState(space *memory.Space) (state twisterState, isV
 	return state, isPlausibleHighBitCount(highBitCount) && smallWordCount <= 4
 }
 
-// hasCachedGaussValue reports whether the first attribute of the object, which Random.seed makes gauss_next, is a float.
-func (g pythonGenerator) hasCachedGaussValue(space *memory.Space) bool {
-	const word, dictionaryValuesOffset = memory.WordSize, 24
-	hasType := func(object uint64, name string) bool {
-		return space.ReadWord(object) != 0 && pythonGenerator{object, g.headerSize}.readTypeName(space) == name
-	}
-	end := (g.getStateAddress() + 4*twisterWordCount + word - 1) &^ (word - 1)
-	// The values follow the object in 3.14. In 3.11 and 3.12 a pointer to them precedes it, in 3.12 less one.
-	// Otherwise they belong to a dictionary, whose pointer follows the object up to 3.10, and then precedes it.
-	for _, values := range []uint64{end, space.ReadWord(g.address - 4*word), (space.ReadWord(g.address-3*word) + 1) &^ 1, space.ReadWord(end)} {
-		if hasType(values, "dict") {
-			values = space.ReadWord(values + g.headerSize + dictionaryValuesOffset)
-		}
-		if hasType(space.ReadWord(values), "float") || hasType(space.ReadWord(values+word), "float") { // 3.13 adds a header
-			return true
-		}
-	}
-	return false
-}
-
-// inspectPythonProgram marks the runtime as known if the executable is CPython, and reports its use of entropy.
-func inspectPythonProgram(space *memory.Space) error {
-	if pythonName.MatchString(path.Base(space.Executable)) {
-		space.MarkRuntimeKnown()
-		preload.FindEntropyUse(space, "a virtual environment or Debian's sitecustomize")
-	}
-	return nil
-}
-
 // patchPython randomizes each Mersenne Twister of CPython's random module that the
-// kernel seeded. An explicit seed may be a constant, a time or a process ID, so neither keeping
-// nor replacing its state is safe.
+// kernel seeded. One with an explicit seed keeps its state, as it would in a forked worker.
 func patchPython(space *memory.Space) error {
 	const maxGeneratorCount = 64
 	shared, found := findSharedGenerator(space)
@@ -99,15 +64,6 @@ func patchPython(space *memory.Space) error {
 		}
 		if key := state.recoverSeed(); key == nil || generator == shared && isSeedFromURandom(key) {
 			space.RandomizeBytes(generator.getStateAddress(), twisterWordCount*4)
-		} else {
-			space.ReportHazard("the app seeded a generator of Python's random module during boot")
-		}
-		if generator.hasCachedGaussValue(space) {
-			space.ReportHazard("random.gauss has computed its next value during boot")
-		}
-		// Another generator may be that of tempfile, or one that the preload has given to a harmless module.
-		if generator == shared && state.hasProducedOutput() {
-			space.ReportHazard("the app used Python's random module before the snapshot")
 		}
 	}
 	return nil

@@ -3,15 +3,14 @@
 // While an app is stopped for its checkpoint, the package finds the state of each
 // runtime's generators in memory. The result is a list of patches, which every
 // restore applies before any thread resumes.
-// It also reports hazards: runtimes, layouts and libraries that the patches do not cover.
+//
+// A generator that the app created or seeded keeps its state, because its seed may be a constant.
+// No search can find a value that the app derived from a generator, so apps are cloned only on request.
 package reseed
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,20 +38,13 @@ const (
 type finder func(space *memory.Space) error
 
 // Every finder runs on every process, because a program can have any name and can embed several runtimes.
-var finders = []finder{
-	nodejs.PatchGenerators, hotspot.PatchGenerators, patchGo, patchPython, patchOpenSSL, patchSQLite,
-	findKnownHazards, findNativeGenerators, findRustLibraries, findUnlistedLibraries, inspectPythonProgram,
-}
-
-var errUnknownRuntime = errors.New("its runtime is not one whose random number generators Cirrus reseeds (Node, CPython, HotSpot, Go 1.24 or later)")
+var finders = []finder{nodejs.PatchGenerators, hotspot.PatchGenerators, patchGo, patchPython, patchOpenSSL, patchSQLite}
 
 // Result is what FindPatches found in all processes of an app.
 type Result struct {
 	Patches []image.Patch
-	// Hazard is the first reason why clones would be wrong despite Patches, or nil.
+	// Hazard describes the first generator of a supported runtime that Patches misses, or is nil.
 	Hazard error
-	// HasFixedRateTimer is set if a timer would replay the ticks that it misses during a sleep. It implies a Hazard.
-	HasFixedRateTimer bool
 }
 
 // FindPatches returns the patches that reseed the generators of processes.
@@ -75,26 +67,15 @@ func FindPatches(ctx context.Context, processes []checkpoint.StoppedProcess) (Re
 	if err := group.Wait(); err != nil {
 		return result, err
 	}
-	for index, process := range processes {
-		result.addProcess(process, findings[index*len(finders):][:len(finders)])
-	}
-	return result, nil
-}
-
-func (r *Result) addProcess(process checkpoint.StoppedProcess, findings []memory.Findings) {
-	var hazard error
-	if !slices.ContainsFunc(findings, func(found memory.Findings) bool { return found.IsRuntimeKnown }) {
-		hazard = errUnknownRuntime
-	}
-	for _, found := range findings {
-		hazard = cmp.Or(hazard, found.Hazard)
-		r.HasFixedRateTimer = r.HasFixedRateTimer || found.HasFixedRateTimer
+	for index, found := range findings {
+		process := processes[index/len(finders)]
+		if found.Hazard != nil && result.Hazard == nil {
+			result.Hazard = fmt.Errorf("process %d %q may repeat random values: %w", process.PID, process.Name, found.Hazard)
+		}
 		for _, patch := range found.Patches {
 			patch.PID = process.PID
-			r.Patches = append(r.Patches, patch)
+			result.Patches = append(result.Patches, patch)
 		}
 	}
-	if hazard != nil && r.Hazard == nil {
-		r.Hazard = fmt.Errorf("process %d %q cannot be cloned: %w", process.PID, process.Name, hazard)
-	}
+	return result, nil
 }

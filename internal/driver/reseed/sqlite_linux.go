@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 
 	"golang.org/x/crypto/chacha20"
-	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/reseed/memory"
 )
@@ -28,45 +27,5 @@ func patchSQLite(space *memory.Space) error {
 			space.RandomizeBytes(address+keyOffset, 2*blockSize-keyOffset)
 		}
 	}
-	findSQLiteRC4(space)
 	return nil
-}
-
-// findSQLiteRC4 reports the generator of SQLite before 3.40 in the static data of a library or program.
-func findSQLiteRC4(space *memory.Space) {
-	const maxStaticDataSize = 16 << 20
-	for index, area := range space.Areas {
-		if area.File.Inode == 0 || area.Shared || area.Protection&unix.PROT_WRITE == 0 {
-			continue
-		}
-		if following := space.Areas[index+1:]; len(following) > 0 && following[0].Start == area.End && following[0].File.Inode == 0 {
-			area.End = following[0].End // the rest of .bss
-		}
-		if hasRC4State(space.ReadBytes(area.Start, int(min(area.Size(), maxStaticDataSize)))) && hasConstant(space, area.Path, "SQLite format 3") {
-			space.ReportHazard("%q has used the generator of an SQLite before 3.40", area.Path)
-		}
-	}
-}
-
-// hasRC4State reports whether data has a true flag, two indexes and a shuffled permutation of all bytes.
-func hasRC4State(data []byte) bool {
-	const headerSize, tableSize, maxFixedPointCount = 3, 256, 32
-	var nextStarts [tableSize]int // for each value, the offset after its last occurrence
-	start := 0                    // of the longest run of distinct values that ends at offset
-	for offset, value := range data {
-		start, nextStarts[value] = max(start, nextStarts[value]), offset+1
-		if offset+1-start < tableSize || start < headerSize || data[start-headerSize] != 1 {
-			continue
-		}
-		fixedPointCount := 0
-		for index, entry := range data[start : offset+1] {
-			if int(entry) == index {
-				fixedPointCount++
-			}
-		}
-		if fixedPointCount <= maxFixedPointCount {
-			return true
-		}
-	}
-	return false
 }

@@ -11,7 +11,7 @@ import (
 // FindFixedRateTimer returns a hazard if a JVM has a timer that would replay the ticks that it misses during a sleep.
 func FindFixedRateTimer(ctx context.Context, processes []checkpoint.StoppedProcess) (hazard, err error) {
 	for _, process := range processes {
-		if found, err := memory.Search(ctx, process.HostPID, hotspot.FindFixedRateTimers); err != nil || found.HasFixedRateTimer {
+		if found, err := memory.Search(ctx, process.HostPID, hotspot.FindFixedRateTimers); err != nil || found.Hazard != nil {
 			return found.Hazard, err
 		}
 	}

@@ -7,6 +7,12 @@ const twisterWordCount = 624
 // twisterState is the state of a Mersenne Twister, MT19937.
 type twisterState [twisterWordCount]uint32
 
+// isPlausibleHighBitCount reports whether count of a Mersenne Twister's words can have their top bit set.
+func isPlausibleHighBitCount(count int) bool {
+	const minCount, maxCount = 230, 394 // 312, and 6.5 standard deviations
+	return count >= minCount && count <= maxCount
+}
+
 // hasProducedOutput reports whether the first word, which init_by_array sets to a constant, has been replaced.
 func (s *twisterState) hasProducedOutput() bool { return s[0] != 0x80000000 }
 

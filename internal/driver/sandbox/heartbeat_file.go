@@ -12,14 +12,24 @@ import (
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
 
-// HasHeartbeatFile reports whether a process of the app has an empty, unlinked file open that its owner
+// ListHeartbeatProcesses returns the IDs, inside the sandbox, of the processes that have an empty, unlinked file open that its owner
 // may neither read nor write. gunicorn 20 updates the change time by setting the mode to 0 or 1.
 // It misses a heartbeat that sets another mode, or is in a file that has a name.
-func (s *Sandbox) HasHeartbeatFile() bool { return len(s.listHeartbeatFiles()) > 0 }
+func (s *Sandbox) ListHeartbeatProcesses() (pids []int) {
+	for _, file := range s.listHeartbeatFiles() {
+		status, _ := procfs.ReadFields(file.hostPID, "status") // fails if the process has ended
+		if namespacePIDs := strings.Fields(strings.Join(status.GetAll("NSpid"), " ")); len(namespacePIDs) > 0 {
+			pid, _ := strconv.Atoi(namespacePIDs[len(namespacePIDs)-1])
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}
 
-// RenewHeartbeatFiles gives the files of HasHeartbeatFile a new change time, as a restore does.
+// RenewHeartbeatFiles gives the files of ListHeartbeatProcesses a new change time, as a restore does.
 func (s *Sandbox) RenewHeartbeatFiles() {
-	for _, path := range s.listHeartbeatFiles() {
+	for _, file := range s.listHeartbeatFiles() {
+		path := procfs.FormatPath(file.hostPID, "fd/"+strconv.Itoa(file.descriptor))
 		// The app may have replaced its descriptor, so check the file that this one refers to.
 		if descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0); err == nil {
 			if isHeartbeatFile(os.Getpid(), descriptor) {
@@ -30,8 +40,9 @@ func (s *Sandbox) RenewHeartbeatFiles() {
 	}
 }
 
-// listHeartbeatFiles returns paths in /proc.
-func (s *Sandbox) listHeartbeatFiles() (paths []string) {
+type heartbeatFile struct{ hostPID, descriptor int }
+
+func (s *Sandbox) listHeartbeatFiles() (files []heartbeatFile) {
 	initPID, err := s.ReadInitPID()
 	if err != nil {
 		return nil
@@ -40,13 +51,13 @@ func (s *Sandbox) listHeartbeatFiles() (paths []string) {
 		numbers, _ := procfs.ListNumbers(pids[0], "fd")
 		for _, number := range numbers {
 			if isHeartbeatFile(pids[0], number) {
-				paths = append(paths, procfs.FormatPath(pids[0], "fd/"+strconv.Itoa(number)))
+				files = append(files, heartbeatFile{pids[0], number})
 			}
 		}
 		children, _ := procfs.ListChildren(pids[0])
 		pids = append(pids[1:], children...)
 	}
-	return paths
+	return files
 }
 
 func isHeartbeatFile(pid, descriptor int) bool {

@@ -29,7 +29,7 @@ func buildConfig(t *testing.T) Config {
 		CanGrowReserve:  func() bool { return true },
 		Logger:          slog.Default(),
 	}
-	require.NoError(t, BuildRoot(&config, nil, nil))
+	require.NoError(t, BuildRoot(&config, nil))
 	return config
 }
 

@@ -17,7 +17,7 @@ import (
 
 // BuildRoot calls rootfs.Build for config.RootDirectory, and sets config.BindPaths. It adds the
 // resource view of the default limits, so that most wakes create no file and no mount for it.
-func BuildRoot(config *Config, extraFiles map[string][]byte, suffixes map[string]string) error {
+func BuildRoot(config *Config, extraFiles map[string][]byte) error {
 	host, err := resourceview.ReadHost()
 	if err != nil {
 		return fmt.Errorf("read the machine's CPU description: %w", err)
@@ -27,7 +27,7 @@ func BuildRoot(config *Config, extraFiles map[string][]byte, suffixes map[string
 		files[path] = []byte(strings.Join(parts, ""))
 	}
 	maps.Copy(files, extraFiles)
-	config.BindPaths, err = rootfs.Build(config.RootDirectory, files, suffixes)
+	config.BindPaths, err = rootfs.Build(config.RootDirectory, files)
 	return err
 }
 

@@ -124,8 +124,6 @@ type Instance struct {
 	SpinStartTime time.Time
 	// QueuedCount is the number of connections that the app has not accepted.
 	QueuedCount int
-	// HadUnavailableStart is set by RecordUnavailableStart.
-	HadUnavailableStart atomic.Bool
 	// GracePeriod holds the latest argument of Stop.
 	GracePeriod atomic.Int64
 	// CPUWeight holds the latest factor of SetCPUWeight.

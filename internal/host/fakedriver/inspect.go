@@ -23,9 +23,6 @@ func (*Instance) IsAwaitingReply() bool { return false }
 // EndWake implements driver.Inspector.
 func (*Instance) EndWake() {}
 
-// RecordUnavailableStart implements driver.Inspector.
-func (i *Instance) RecordUnavailableStart() { i.HadUnavailableStart.Store(true) }
-
 // ReadDiskTime implements driver.Inspector.
 func (*Instance) ReadDiskTime() time.Duration { return 0 }
 

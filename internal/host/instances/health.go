@@ -49,7 +49,7 @@ func (s *Shell) monitorHealth(ctx context.Context, i *instance) {
 	defer func() { // The select below is random if the instance's end directly follows its first response.
 		select {
 		case responseTime := <-i.endpoint.FirstResponse():
-			s.recordFirstResponse(i, responseTime)
+			s.recordWake(i, responseTime)
 		default:
 		}
 	}()
@@ -66,7 +66,7 @@ func (s *Shell) monitorHealth(ctx context.Context, i *instance) {
 			}
 			return
 		case responseTime := <-i.endpoint.FirstResponse():
-			s.recordFirstResponse(i, responseTime)
+			s.recordWake(i, responseTime)
 		case <-i.endpoint.SilenceStarted():
 		case <-timer.C:
 			isTimerActive = false
@@ -77,13 +77,6 @@ func (s *Shell) monitorHealth(ctx context.Context, i *instance) {
 			isTimerActive = true
 			timer.Reset(healthCheckInterval)
 		}
-	}
-}
-
-func (s *Shell) recordFirstResponse(i *instance, responseTime time.Time) {
-	s.recordWake(i, responseTime)
-	if i.endpoint.WasInitiallyUnavailable() {
-		i.process.RecordUnavailableStart()
 	}
 }
 

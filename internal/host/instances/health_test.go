@@ -14,16 +14,17 @@ import (
 	"cirrus.example/cirrus/internal/host/suspension"
 )
 
-func TestFirstUnavailableResponseIsRecordedDespiteAStop(t *testing.T) {
+func TestFirstResponseEndsTheWakeDespiteAStop(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	for range 100 { // A select chooses at random between the response and the stop.
 		process := &fakedriver.Instance{}
 		stopped := &instance{process: process, suspension: new(suspension.Instance), endpoint: forwarder.NewEndpoint(process, forwarder.ProtocolHTTP1)}
-		stopped.wake.resumeBackground = func() {}
-		stopped.endpoint.RecordStatus(http.StatusServiceUnavailable)
+		hasWakeEnded := false
+		stopped.wake.resumeBackground = func() { hasWakeEnded = true }
+		stopped.endpoint.RecordStatus(http.StatusOK)
 		new(Shell).monitorHealth(ctx, stopped)
-		require.True(t, process.HadUnavailableStart.Load())
+		require.True(t, hasWakeEnded)
 	}
 }
 

@@ -54,6 +54,10 @@ func (p *Provisioner) buildSnapshot(request Request) (err error) {
 			}
 		}
 	}
+	var onWarning func(string)
+	if request.OnWarning != nil {
+		onWarning = func(message string) { request.OnWarning(sanitizeText(redactor, message)) }
+	}
 	err = p.config.Snapshots.Create(request.SnapshotKey, func(outputPath string, encryptionKey driver.EncryptionKey) error {
 		return p.config.Driver.BuildSnapshot(p.ctx, driver.BuildSpec{
 			Project:           spec.Project,
@@ -71,11 +75,11 @@ func (p *Provisioner) buildSnapshot(request Request) (err error) {
 			BootTimeout:       spec.BootTimeout.AsDuration(),
 			ShutdownTimeout:   request.ShutdownTimeout,
 			IsAwaited:         request.Spec == nil,
-			StartMode:         driver.StartMode(spec.StartMode),
-			BootReason:        spec.BootReason,
+			StartMode:         decodeStartMode(spec),
 			Log:               output.WriteChunk,
 			OfferInstance:     offerInstance,
 			OnWakeMeasured:    request.OnWakeMeasured,
+			OnWarning:         onWarning,
 		})
 	})
 	if buildError, ok := errors.AsType[*driver.BuildError](err); ok {
@@ -88,6 +92,14 @@ func (p *Provisioner) buildSnapshot(request Request) (err error) {
 		p.buildCounter.Inc()
 	}
 	return err
+}
+
+// decodeStartMode returns the revision's start_mode setting. See hostv1.BootSpec.BootReason.
+func decodeStartMode(spec *hostv1.BootSpec) driver.StartMode {
+	if spec.BootReason != "" {
+		return driver.StartAuto
+	}
+	return driver.StartMode(spec.StartMode)
 }
 
 func sanitizeText(redactor logs.Redactor, text string) string {

@@ -109,6 +109,8 @@ type Request struct {
 	OfferInstance func(process driver.Suspender, spec driver.RestoreSpec, redactor logs.Redactor, releaseFiles func())
 	// OnWakeMeasured is as in driver.BuildSpec. It can be called after a canceled Acquire has returned.
 	OnWakeMeasured func(time.Duration)
+	// OnWarning is likewise, but gets text without secrets.
+	OnWarning func(message string)
 }
 
 // Files holds a verified snapshot and its artifact until Release.

@@ -77,7 +77,7 @@ func Deploy(ctx context.Context, cluster client.Config) error {
 		return err
 	}
 	request := &cirrusv1.DeployRequest{Service: ServiceName, Command: command, Settings: &cirrusv1.Settings{IdleTimeout: durationpb.New(idleTimeout)}}
-	// The executable links libraries that forbid cloning, but Serve uses none of them.
+	// Serve derives no identifier during its boot, and a clone shows the same boot time on every host.
 	request.Settings.StartMode = new("clone")
 	_, err = apiClient.DeployDirectory(ctx, directory, request, nil)
 	return err

@@ -22,7 +22,6 @@ func openHeap(space *memory.Space) (*heap, error) {
 	if index < 0 {
 		return nil, nil
 	}
-	space.MarkRuntimeKnown()
 	m := newMachine(space, space.Areas[index].Start)
 	flags := m.readFlags()
 	// Objects must not be moving. These collectors move them while the app runs.
@@ -38,16 +37,6 @@ func openHeap(space *memory.Space) (*heap, error) {
 	return newHeap(m, flags), nil
 }
 
-// FindFixedRateTimers is the part of PatchGenerators that sets memory.Findings.HasFixedRateTimer.
-func FindFixedRateTimers(space *memory.Space) error {
-	h, err := openHeap(space)
-	if h != nil {
-		h.findFixedRateTasks()
-		h.reportLiveHazards()
-	}
-	return err
-}
-
 // PatchGenerators adds the patches for SecureRandom and for the JDK's shared
 // generators. It does nothing unless the process has loaded a JVM.
 func PatchGenerators(space *memory.Space) error {
@@ -57,12 +46,8 @@ func PatchGenerators(space *memory.Space) error {
 	}
 	h.patchSeeds()
 	threadCount := h.patchThreadLocalRandom()
-	mixers := h.patchNativeGenerators()
-	h.patchSHA1Generators(mixers)
+	h.patchSHA1Generators(h.patchNativeGenerators())
 	h.patchDRBGs()
-	h.findHazards()
-	h.findEntropyUse(mixers)
-	h.findOrdinaryGeneratorUse()
 	switch {
 	case h.missingMember != "":
 		return fmt.Errorf("this JVM does not describe %s; use HotSpot 11 to 25", h.missingMember)
@@ -159,9 +144,6 @@ func (h *heap) patchSHA1Generators(mixers []uint64) {
 		content := h.locateByteArray(h.readReference(field), stateSize)
 		if content == 0 || lock == moved || slices.Contains(mixers, object) {
 			continue
-		}
-		if object != seeder { // the patch would discard an explicit seed
-			h.hazardByObject[object] = "the app seeded a SHA1PRNG during boot"
 		}
 		h.patchIntField(object, "remCount", 0)
 		if object == seeder || lock != unlocked { // live, and its state must not be null

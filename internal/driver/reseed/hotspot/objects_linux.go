@@ -33,14 +33,12 @@ type heap struct {
 	classes     map[string]uint64
 	isClass     map[uint64]bool
 	start, size uint64 // of the address range reserved for objects
-	// hazardByObject describes the objects that forbid cloning if they are live.
-	hazardByObject map[uint64]string
 	// getLiveObjects caches the result of markLiveObjects.
 	getLiveObjects func() (isLive map[uint64]bool, isComplete bool)
 }
 
 func newHeap(m *machine, flags map[string]bool) *heap {
-	h := &heap{machine: m, classOffset: memory.WordSize, classes: map[string]uint64{}, isClass: map[uint64]bool{}, hazardByObject: map[uint64]string{}}
+	h := &heap{machine: m, classOffset: memory.WordSize, classes: map[string]uint64{}, isClass: map[uint64]bool{}}
 	region := h.readMember(0, "Universe::_collectedHeap") + h.getMember("CollectedHeap::_reserved")
 	h.start, h.size = h.readMember(region, "MemRegion::_start"), h.readMember(region, "MemRegion::_word_size")*memory.WordSize
 	h.references, h.classPointers = encoding{size: memory.WordSize}, encoding{size: memory.WordSize}
@@ -112,22 +110,6 @@ func (h *heap) isArrayClass(class uint64) bool {
 	return int32(h.ReadInteger(class+h.getMember("Klass::_layout_helper"), 4)) < 0
 }
 
-// listSupertypes returns class, its superclasses and all of their interfaces. It returns nil for an array class.
-func (h *heap) listSupertypes(class uint64) (supertypes []uint64) {
-	const maxInterfaceCount = 256
-	if h.isArrayClass(class) {
-		return nil
-	}
-	interfaces := h.readMember(class, "InstanceKlass::_transitive_interfaces", "Klass::_secondary_supers")
-	for index := range min(h.ReadInteger(interfaces, 4), maxInterfaceCount) {
-		supertypes = append(supertypes, h.ReadWord(interfaces+(1+index)*memory.WordSize))
-	}
-	for depth := 0; class != 0 && depth < maxInheritanceDepth; depth++ {
-		supertypes, class = append(supertypes, class), h.readMember(class, "Klass::_super")
-	}
-	return supertypes
-}
-
 // readMirror returns the java.lang.Class object of class, which contains its static fields.
 func (h *heap) readMirror(class uint64) uint64 {
 	return h.ReadWord(h.readMember(class, "Klass::_java_mirror"))
@@ -161,10 +143,6 @@ func (h *heap) findInstances(classNames ...string) iter.Seq[uint64] {
 			classes = append(classes, class)
 		}
 	}
-	return h.findClassInstances(classes)
-}
-
-func (h *heap) findClassInstances(classes []uint64) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
 		var encodedClasses []uint64
 		for _, class := range classes {

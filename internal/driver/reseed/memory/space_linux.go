@@ -38,12 +38,8 @@ type page [image.PageSize]byte
 // Findings are the results of a search of one process.
 type Findings struct {
 	Patches []image.Patch // without their PID
-	// Hazard is the first reason why clones would be wrong despite Patches, or nil.
+	// Hazard is the first reason why a restore would be wrong despite Patches, or nil.
 	Hazard error
-	// IsRuntimeKnown is set if the program is one whose own generators Patches covers.
-	IsRuntimeKnown bool
-	// HasFixedRateTimer is set if a timer would replay the ticks that it misses during a sleep.
-	HasFixedRateTimer bool
 }
 
 // Space is the address space of one process. It is not safe for concurrent use.
@@ -98,12 +94,6 @@ func Search(ctx context.Context, pid int, find func(*Space) error) (Findings, er
 	findings, err := space.Close()
 	return findings, cmp.Or(err, findErr) // findErr may be only a consequence of err
 }
-
-// MarkRuntimeKnown sets Findings.IsRuntimeKnown.
-func (s *Space) MarkRuntimeKnown() { s.findings.IsRuntimeKnown = true }
-
-// MarkFixedRateTimer sets Findings.HasFixedRateTimer.
-func (s *Space) MarkFixedRateTimer() { s.findings.HasFixedRateTimer = true }
 
 // ReportHazard sets Findings.Hazard, unless it is set.
 func (s *Space) ReportHazard(format string, arguments ...any) {

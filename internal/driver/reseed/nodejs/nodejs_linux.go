@@ -12,7 +12,6 @@ import (
 	"fmt"
 
 	"cirrus.example/cirrus/internal/driver/reseed/memory"
-	"cirrus.example/cirrus/internal/driver/reseed/preload"
 	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
 )
 
@@ -34,13 +33,11 @@ func PatchGenerators(space *memory.Space) error {
 	if !h.isNode() {
 		return nil
 	}
-	space.MarkRuntimeKnown()
 	if err := cmp.Or(h.patchMathRandom(), h.patchCaches()); err != nil {
 		// An object also cannot be found while the garbage collector moves it.
 		return &checkpoint.TransientError{Cause: fmt.Errorf("%w; use Node 18 to 26", err)}
 	}
 	h.patchIsolateGenerators()
-	preload.FindEntropyUse(space, "NODE_OPTIONS")
 	return nil
 }
 

@@ -63,11 +63,11 @@ var symlinks = map[string]string{
 // every host, because a snapshot identifies an open file by its time and size.
 var GeneratedTime = time.Unix(1, 0)
 
-// Build makes directory a root that also holds extraFiles, and appends suffixes to its copies of the
-// host's files, both by absolute path. It returns the host paths to bind at the same paths in it.
+// Build makes directory a root that also holds extraFiles, by absolute path.
+// It returns the host paths to bind at the same paths in it.
 // It reuses the entries of an earlier root, which no sandbox may still use, so it needs no free block for them.
-func Build(directory string, extraFiles map[string][]byte, suffixes map[string]string) (bindPaths []string, err error) {
-	root := &builder{directory: directory, suffixes: suffixes, addedPaths: map[string]bool{}}
+func Build(directory string, extraFiles map[string][]byte) (bindPaths []string, err error) {
+	root := &builder{directory: directory, addedPaths: map[string]bool{}}
 	for _, path := range []string{AppDirectory, ScratchDirectory, TerminalDirectory, "/proc"} {
 		root.addDirectory(path)
 	}
@@ -119,7 +119,6 @@ func Build(directory string, extraFiles map[string][]byte, suffixes map[string]s
 // builder creates world-readable entries whatever the umask, and keeps the first error.
 type builder struct {
 	directory  string
-	suffixes   map[string]string
 	addedPaths map[string]bool
 	err        error
 }
@@ -232,7 +231,7 @@ func (b *builder) copyTree(source string) {
 		case info.Mode().IsRegular() && info.Mode()&0o004 != 0:
 			contents, err := os.ReadFile(path)
 			b.recordError(err)
-			b.addFile(path, append(contents, b.suffixes[path]...), info.ModTime())
+			b.addFile(path, contents, info.ModTime())
 		}
 		return nil
 	}))

@@ -14,7 +14,7 @@ import (
 
 func TestRebuildFreesNoBlockThatAnotherWriterCouldTake(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "root")
-	_, err := Build(directory, nil, nil)
+	_, err := Build(directory, nil)
 	require.NoError(t, err)
 	before := map[string]fs.FileInfo{}
 	for _, path := range []string{"/", "/etc", "/etc/passwd", "/etc/localtime"} {
@@ -25,7 +25,7 @@ func TestRebuildFreesNoBlockThatAnotherWriterCouldTake(t *testing.T) {
 		require.NoError(t, err)
 	}
 
-	_, err = Build(directory, nil, nil)
+	_, err = Build(directory, nil)
 	require.NoError(t, err)
 	for path := range before {
 		after, err := os.Lstat(directory + path)
@@ -53,8 +53,8 @@ func describeTree(t *testing.T, directory string) map[string]string {
 
 func TestRebuildEqualsFirstBuild(t *testing.T) {
 	directory, outsideDirectory := filepath.Join(t.TempDir(), "root"), t.TempDir()
-	files, suffixes := map[string][]byte{"/etc/cirrus/script": []byte("#!/bin/sh\n")}, map[string]string{"/etc/ld.so.conf": "# suffix\n"}
-	_, err := Build(directory, files, suffixes)
+	files := map[string][]byte{"/etc/cirrus/script": []byte("#!/bin/sh\n")}
+	_, err := Build(directory, files)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(outsideDirectory+"/file", []byte("outside"), 0o600))
 	expected, expectedOutside := describeTree(t, directory), describeTree(t, outsideDirectory)
@@ -73,7 +73,7 @@ func TestRebuildEqualsFirstBuild(t *testing.T) {
 	require.NoError(t, os.Chmod(directory+"/etc/passwd", 0o400))
 	require.NoError(t, os.Chmod(directory+"/etc", 0o700))
 
-	_, err = Build(directory, files, suffixes)
+	_, err = Build(directory, files)
 	require.NoError(t, err)
 	require.Equal(t, expected, describeTree(t, directory))
 	require.Equal(t, expectedOutside, describeTree(t, outsideDirectory))

@@ -90,7 +90,7 @@ func (s *saver) saveProcess(p *process) error {
 	for _, step := range []func(*process) error{
 		s.saveClocks, s.saveLastPID, s.saveAttributes, (*process).saveMemoryAttributes, s.saveLimits,
 		(*process).saveLayout, s.saveThreads, (*process).saveThreadPolicies, (*process).saveCPUTimes, s.countWaitingThreads,
-		s.saveRemainingTimes, func(p *process) error { return s.saveSleeps(p, areas) }, s.saveTimers, (*process).saveSignals,
+		s.saveRemainingTimes, s.saveTimers, (*process).saveSignals,
 	} {
 		if err := cmp.Or(step(p), s.checkAbort()); err != nil {
 			return err

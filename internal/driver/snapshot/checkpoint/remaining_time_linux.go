@@ -1,16 +1,12 @@
 package checkpoint
 
 import (
-	"cmp"
-	"regexp"
-	"slices"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
-	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
 
 const maxTimeoutSeconds = 1 << 32 // A longer wait, as of `sleep infinity`, never ends.
@@ -34,35 +30,6 @@ func (s *saver) saveRemainingTimes(p *process) error {
 		s.relativeTimers = append(s.relativeTimers, relativeTimer{&thread.RemainingTime.Deadline, &s.state.Monotonic, s.stopTime})
 	}
 	return nil
-}
-
-// saveSleeps follows saveRemainingTimes, and precedes saveSignals, after which no thread looks blocked.
-func (s *saver) saveSleeps(p *process, areas []procfs.Area) error {
-	for index := range p.Threads {
-		thread := &p.Threads[index]
-		registers, sleep := &thread.Registers, image.Sleep{ThreadID: thread.ID}
-		call, isSleep := procfs.DecodeSleepCall(registers.Orig_rax, [5]uint64{registers.Rdi, registers.Rsi, registers.Rdx, registers.R10, registers.R8})
-		switch {
-		case !wasBlocked(registers) || isWaitingForGIL(registers, areas):
-		case isSleep || registers.Orig_rax == unix.SYS_RESTART_SYSCALL:
-			call.TimeoutAddress = cmp.Or(thread.RemainingTime.Address, call.TimeoutAddress)
-			sleep.Remaining, _ = call.ReadTimeout(p.memory, time.Duration(s.state.Monotonic)) // zero if it is unknown
-		default:
-			continue
-		}
-		s.state.Sleeps = append(s.state.Sleeps, sleep)
-	}
-	return nil
-}
-
-var pythonFileName = regexp.MustCompile(`^(lib)?python3`)
-
-// isWaitingForGIL recognizes a timed wait for a futex in CPython's initialized data. The app's own locks are on
-// the heap or a stack. It misses a GIL in .bss, which can share an area with the heap, as before CPython 3.11.
-func isWaitingForGIL(registers *image.Registers, areas []procfs.Area) bool {
-	return registers.Orig_rax == unix.SYS_FUTEX && classifyTimeout(registers) != timeoutNone && slices.ContainsFunc(areas, func(area procfs.Area) bool {
-		return area.Start <= registers.Rdi && registers.Rdi < area.End && pythonFileName.MatchString(procfs.ParseBaseName(area.Path))
-	})
 }
 
 func (p *process) readDuration(address uint64) (duration unix.Timespec, isValid bool) {

@@ -40,7 +40,6 @@ type header struct {
 type Summary struct {
 	Clocks
 	Stages   Stages
-	Sleeps   []Sleep
 	Listener Socket
 	// DescriptorLimit is above every descriptor number that the app uses.
 	DescriptorLimit int
@@ -51,7 +50,7 @@ type Summary struct {
 
 // Summarize returns the summary of a valid state.
 func (s *State) Summarize() Summary {
-	summary := Summary{Clocks: s.Clocks, Stages: s.summarizeStages(), Sleeps: s.Sleeps, Listener: s.Files[s.Listener].Socket}
+	summary := Summary{Clocks: s.Clocks, Stages: s.summarizeStages(), Listener: s.Files[s.Listener].Socket}
 	for index := range s.Processes {
 		for _, descriptor := range s.Processes[index].Descriptors {
 			summary.DescriptorLimit = max(summary.DescriptorLimit, descriptor.Number+1)

@@ -1,7 +1,5 @@
 package image
 
-import "time"
-
 // PageSize is the granularity of mappings and of page data in an image.
 const PageSize = 4096
 
@@ -34,13 +32,6 @@ type State struct {
 	Listener  int     // index into Files of the socket that receives requests
 	Patches   []Patch
 	LastPID   int // the ID that the namespace assigned last
-	Sleeps    []Sleep
-}
-
-// Sleep describes a thread that was saved in a procfs.SleepCall, or outside any wait. Remaining is zero for the latter.
-type Sleep struct {
-	ThreadID  int
-	Remaining time.Duration
 }
 
 // Patch is a write to an app's memory that every restore applies before the app

@@ -30,7 +30,7 @@ type Period struct {
 
 // Tracker is safe for concurrent use. A response writes to it only to end a silence, or to change HasServerError.
 type Tracker struct {
-	hasResponded, wasInitiallyUnavailable, hasAbandonedRequest atomic.Bool
+	hasResponded, hasAbandonedRequest atomic.Bool
 
 	hasServerError atomic.Bool
 	timeoutCount   atomic.Int32
@@ -50,9 +50,6 @@ func NewTracker() *Tracker {
 // HasResponded reports whether the instance has ever sent a response head.
 func (s *Tracker) HasResponded() bool { return s.hasResponded.Load() }
 
-// WasInitiallyUnavailable reports whether the instance's first response had the status 503.
-func (s *Tracker) WasInitiallyUnavailable() bool { return s.wasInitiallyUnavailable.Load() }
-
 // FirstResponse delivers the time of the instance's first response head, once.
 func (s *Tracker) FirstResponse() <-chan time.Time { return s.firstResponse }
 
@@ -67,9 +64,6 @@ func (s *Tracker) GetSilence() Period {
 
 // RecordStatus records a final response head, which ends the current Period.
 func (s *Tracker) RecordStatus(status int) {
-	if status == http.StatusServiceUnavailable && !s.hasResponded.Load() {
-		s.wasInitiallyUnavailable.Store(true)
-	}
 	if isServerError := status >= http.StatusInternalServerError; s.hasServerError.Load() != isServerError {
 		s.hasServerError.Store(isServerError)
 	}

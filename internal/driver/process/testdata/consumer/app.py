@@ -1,5 +1,5 @@
 """Tells a database when it starts, serves a request and handles SIGTERM. Its arguments are options."""
-import http.server, os, random, signal, socket, sys, time
+import http.server, os, signal, socket, sys, time
 
 host, port = os.environ["DATABASE_ADDRESS"].split(":")
 options = sys.argv[1:]
@@ -29,8 +29,6 @@ def exit_gracefully(*_):
     os._exit(0)
 
 
-if "hazard" in options:
-    random.seed(1 << 40)
 if "unsupported" in options:
     os.mkfifo("queue")
 signal.signal(signal.SIGTERM, exit_gracefully)

@@ -8,11 +8,7 @@ import java.nio.file.Path;
 /** Answers with its request count, and with what the warm-up has left. The JVM logs loaded classes to /tmp/classes. */
 public final class Server {
     private static int handledCount;
-    /** Any argument creates this generator, which keeps the app from being cloned. */
-    private static java.util.Random generator;
-
     public static void main(String[] arguments) throws IOException {
-        generator = arguments.length > 0 ? new java.util.Random() : null;
         HttpServer server = HttpServer.create(new InetSocketAddress(Integer.parseInt(System.getenv("PORT"))), 0);
         server.createContext("/", exchange -> {
             boolean isWarm = Files.readString(Path.of("/tmp/classes")).contains("CirrusWarmup$PrivateServer");

@@ -39,18 +39,6 @@ func spinFor(duration time.Duration) {
 	}
 }
 
-// sendQueryBesideTraffic opens connections for as long as a slow query takes.
-func sendQueryBesideTraffic() {
-	ticker := time.NewTicker(20 * time.Millisecond)
-	defer ticker.Stop()
-	go func() {
-		for range ticker.C {
-			dialDatabase().Close()
-		}
-	}()
-	sendQuery(getSharedConnection(), "wait 3.5s")
-}
-
 var bootSteps = map[string]func(){
 	"none":    func() {},
 	"connect": func() { sendQuery(getSharedConnection(), "ping") },
@@ -61,15 +49,13 @@ var bootSteps = map[string]func(){
 			sendQuery(connection, query)
 		}
 	},
-	"long poll":            func() { go sendQuery(dialDatabase(), "wait 3.5s") },
-	"slow query":           func() { sendQuery(getSharedConnection(), "wait 3.5s") },
-	"query beside traffic": sendQueryBesideTraffic,
-	"unanswered query":     func() { go sendQuery(dialDatabase(), "ignore") },
-	"compute":              func() { spinFor(3500 * time.Millisecond) },
-	"compute forever":      func() { go spinFor(time.Hour) },
-	"sleep":                func() { time.Sleep(3 * time.Second) },
-	"sleep forever":        func() { time.Sleep(1000 * time.Hour) },
-	"connect and sleep":    func() { sendQuery(getSharedConnection(), "ping"); time.Sleep(3 * time.Second) },
+	"long poll":         func() { go sendQuery(dialDatabase(), "wait 3.5s") },
+	"slow query":        func() { sendQuery(getSharedConnection(), "wait 3.5s") },
+	"unanswered query":  func() { go sendQuery(dialDatabase(), "ignore") },
+	"compute":           func() { spinFor(3500 * time.Millisecond) },
+	"compute forever":   func() { go spinFor(time.Hour) },
+	"sleep":             func() { time.Sleep(3 * time.Second) },
+	"connect and sleep": func() { sendQuery(getSharedConnection(), "ping"); time.Sleep(3 * time.Second) },
 }
 
 func main() {
@@ -81,11 +67,7 @@ func main() {
 	}()
 	log.Fatal(http.ListenAndServe(":"+os.Getenv("PORT"), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
-		case r.URL.Path != "/query" && os.Getenv("HAS_ONE_ROUTE") != "":
-			http.NotFound(w, r)
 		case !isLoaded.Load():
-			delay, _ := time.ParseDuration(os.Getenv("UNAVAILABLE_DELAY")) // zero if unset
-			time.Sleep(delay)
 			http.Error(w, "loading", http.StatusServiceUnavailable)
 		case r.URL.Path == "/boot-id":
 			fmt.Fprint(w, bootID)

@@ -7,27 +7,12 @@ token_time = 0
 def renew_forever():
     global token_time
     while True:
-        if sys.argv[1] == "event":
-            threading.Event().wait(3600)
-        else:
-            time.sleep(3600)
+        time.sleep(3600)
         if sys.argv[1] == "network":
             host, port = os.environ["DATABASE_ADDRESS"].split(":")
             with socket.create_connection((host, int(port))) as connection:
                 connection.sendall(b"wait 100ms\n")
                 connection.recv(100)
-        elif sys.argv[1] == "long-sleep":
-            time.sleep(600)
-        elif sys.argv[1] == "one-second":
-            time.sleep(1)
-        elif sys.argv[1] == "short-sleep":
-            time.sleep(0.04)
-        elif sys.argv[1] in ("sleep", "event"):
-            time.sleep(0.2)
-            time.sleep(0.02)
-        elif sys.argv[1] == "retry":
-            while True:
-                time.sleep(0.2)
         else:
             end_time = time.thread_time() + 0.15
             while time.thread_time() < end_time:

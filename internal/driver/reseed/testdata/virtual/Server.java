@@ -7,7 +7,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Answers with values from one virtual thread, whose generator the argument names. Needs Java 21. */
+/** Answers with values from one virtual thread's ThreadLocalRandom. Needs Java 21. */
 public class Server {
     static final LinkedBlockingQueue<CompletableFuture<Long>> requests = new LinkedBlockingQueue<>();
 
@@ -21,7 +21,7 @@ public class Server {
         // Reflection lets Java 17 check this file.
         var executor = (ExecutorService) Executors.class.getMethod("newVirtualThreadPerTaskExecutor").invoke(null);
         executor.submit(() -> {
-            Random generator = arguments[0].equals("local") ? new Random() : ThreadLocalRandom.current();
+            Random generator = ThreadLocalRandom.current();
             while (true) requests.take().complete(generator.nextLong());
         });
         drawValue();
