@@ -93,7 +93,7 @@ The figures omit the app, and the kernel's socket memory.
 | Memory per idle WebSocket, KB | 14.0 (14.0–14.3) | 134 (132–134) | 73 (73–74) |
 
 Requests share wake-ups, so each costs more under less load: 89 µs (87–90) at half that rate. About two thirds is system calls.
-Other servers can cost [a connection for each request](../docs/using/runtimes.md#keep-alive).
+Other servers can cost [a connection for each request](../docs/using/requests.md#connections-to-the-app).
 
 ```sh
 cirrus-bench compare bench/workloads/hot.json --client-tls --targets cirrus,nginx-tls,haproxy-tls  # also messages.json --duration 4s, idle-streams.json

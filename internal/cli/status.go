@@ -44,6 +44,7 @@ func newStatusCommand() *cobra.Command {
 			{"CPU cores", fmt.Sprint(float64(settings.GetCpuMillicores()) / 1000)},
 			{"Memory", humanize.IBytes(uint64(settings.GetMemoryBytes()))},
 			{"Protocol", settings.GetProtocol()},
+			{"App connections", settings.GetAppConnections()},
 			{"Boot timeout", settings.GetBootTimeout().AsDuration()},
 			{"Shutdown timeout", settings.GetShutdownTimeout().AsDuration()},
 			{"Home", result.GetHome()},

@@ -23,19 +23,15 @@ type Inspector interface {
 	// IsAwaitingReply reports whether a server has yet to answer the app.
 	IsAwaitingReply() bool
 
-	// DetectServerModel returns ServerUnknown if the instance has exited.
-	DetectServerModel() ServerModel
-
-	// HasEventLoop reports whether the app is known to watch its connections while their handlers run,
-	// and to accept new ones beside idle ones. It does not block.
-	HasEventLoop() bool
-
 	// CountUnreadBytes returns the bytes that wait in the app's socket of the connection from client. It does not block.
 	CountUnreadBytes(client netip.AddrPort) (int, error)
 
-	// HasClosedConnection reports whether no process of the app can write to the accepted connection from
-	// client any more, even if its FIN waits behind unsent data. It returns false if that is unknown, and does not block.
-	HasClosedConnection(client netip.AddrPort) bool
+	// CountUnsentBytes returns the bytes that wait in the send buffer of that socket, also
+	// after the app has closed it. It returns zero if that is unknown, and does not block.
+	CountUnsentBytes(client netip.AddrPort) int
+
+	// WatchReads watches the app's socket of the established connection from client. It does not block.
+	WatchReads(client netip.AddrPort) (ReadWatch, error)
 
 	// WatchForCrash must precede a request on the connection from client. It does not block.
 	WatchForCrash(client netip.AddrPort) CrashWatch
@@ -55,19 +51,16 @@ type ConnectionCounts struct {
 	AcceptedCount int // open in a process of the app
 }
 
-// ServerModel is how a server runs its requests, which decides when its idle connections are safe to reuse.
-type ServerModel uint8
-
-// The server models.
-const (
-	ServerUnknown ServerModel = iota
-	// ServerEventLoop is any single process in which a handler might keep other connections from being read.
-	ServerEventLoop
-	// ServerPreemptive is a single process that reads each connection whatever its handlers do.
-	ServerPreemptive
-	// ServerWorkerPool has worker processes, which their parent may replace at any time.
-	ServerWorkerPool
-)
+// ReadWatch tells how much of a connection the app's processes have read.
+type ReadWatch interface {
+	// HasReadBeyond reports whether they are known to have read more than offset bytes. It does not block.
+	HasReadBeyond(offset int64) bool
+	// ProveUnread waits up to timeout for the end of the app's socket. It returns true
+	// only with the kernel's proof that they have read at most offset bytes, and can read no more.
+	ProveUnread(offset int64, timeout time.Duration) bool
+	// Close does not block.
+	Close()
+}
 
 // CrashWatch tells a whole close-delimited response from one whose writer has died.
 type CrashWatch interface {

@@ -29,7 +29,7 @@ func TestCompleteResponseIsNoDisconnect(t *testing.T) {
 	cluster := startCluster(t)
 	for _, startMode := range []string{"auto", "boot"} {
 		cluster.Deploy(t, startMode, getAppDirectory(t, ""), []string{"--idle-timeout=10m", "--start-mode=" + startMode}, []string{"node", "-e", delayedEndServer})
-		// An attempt fails if the machine stalls for longer than the host delays its close.
+		// An attempt fails if the machine stalls for so long that the app seems to have a connection limit.
 		harness.WaitUntil(t, "the handler keeps its connection after its last byte", func() bool {
 			require.EqualValues(t, "ok", cluster.Get(t, startMode, "/file").Body)
 			return cluster.Get(t, startMode, "/").Body == "open"

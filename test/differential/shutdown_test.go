@@ -4,11 +4,9 @@ package differential
 
 import (
 	"bufio"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -17,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/test/harness"
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 // abandoningServer answers with the status in the path, after it has read four bytes of the body.
@@ -56,15 +53,5 @@ func TestH2CAppShutsDownAfterItAbandonsAnUpload(t *testing.T) {
 		return strings.Contains(log, "flushed")
 	}
 	require.True(t, isFlushedAfter(http.StatusUnsupportedMediaType))
-	nodeVersion, err := exec.Command("/usr/bin/node", "--version").Output() // Instances see only /usr.
-	require.NoError(t, err)
-	if !strings.HasPrefix(string(nodeVersion), "v20.") {
-		t.Skipf("the known bug is confirmed only with Node 20, not with %s", nodeVersion)
-	}
-	knownbug.ExpectInAnyAttempt(t, "Node ignores the close of a connection after GOAWAY", func() error {
-		if !isFlushedAfter(http.StatusOK) {
-			return errors.New("the callback of server.close never ran")
-		}
-		return nil
-	})
+	require.True(t, isFlushedAfter(http.StatusOK))
 }

@@ -336,8 +336,10 @@ type Settings struct {
 	// Receives POST in each new instance, and not after a suspension. Empty: no hook.
 	AfterRestorePath *string `protobuf:"bytes,9,opt,name=after_restore_path,json=afterRestorePath,proto3,oneof" json:"after_restore_path,omitempty"`
 	// "http1" or "h2c".
-	Protocol    *string              `protobuf:"bytes,10,opt,name=protocol,proto3,oneof" json:"protocol,omitempty"`
-	BootTimeout *durationpb.Duration `protobuf:"bytes,11,opt,name=boot_timeout,json=bootTimeout,proto3" json:"boot_timeout,omitempty"`
+	Protocol *string `protobuf:"bytes,10,opt,name=protocol,proto3,oneof" json:"protocol,omitempty"`
+	// "per-client" keeps a connection to the app for each client connection, and "per-request" opens one for each request.
+	AppConnections *string              `protobuf:"bytes,50,opt,name=app_connections,json=appConnections,proto3,oneof" json:"app_connections,omitempty"`
+	BootTimeout    *durationpb.Duration `protobuf:"bytes,11,opt,name=boot_timeout,json=bootTimeout,proto3" json:"boot_timeout,omitempty"`
 	// CPU limit per instance; 1000 is one core.
 	CpuMillicores *int32 `protobuf:"varint,12,opt,name=cpu_millicores,json=cpuMillicores,proto3,oneof" json:"cpu_millicores,omitempty"`
 	// Time between SIGTERM and SIGKILL when an instance is stopped.
@@ -451,6 +453,13 @@ func (x *Settings) GetAfterRestorePath() string {
 func (x *Settings) GetProtocol() string {
 	if x != nil && x.Protocol != nil {
 		return *x.Protocol
+	}
+	return ""
+}
+
+func (x *Settings) GetAppConnections() string {
+	if x != nil && x.AppConnections != nil {
+		return *x.AppConnections
 	}
 	return ""
 }
@@ -3384,7 +3393,7 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"\x14\n" +
-	"\x12UploadBlobResponse\"\xcd\a\n" +
+	"\x12UploadBlobResponse\"\x8f\b\n" +
 	"\bSettings\x12<\n" +
 	"\fidle_timeout\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\vidleTimeout\x12,\n" +
 	"\x0fmax_concurrency\x18\x02 \x01(\x05H\x00R\x0emaxConcurrency\x88\x01\x01\x126\n" +
@@ -3396,20 +3405,23 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\x06warmup\x18\b \x01(\v2\x11.cirrus.v1.WarmupR\x06warmup\x121\n" +
 	"\x12after_restore_path\x18\t \x01(\tH\x04R\x10afterRestorePath\x88\x01\x01\x12\x1f\n" +
 	"\bprotocol\x18\n" +
-	" \x01(\tH\x05R\bprotocol\x88\x01\x01\x12<\n" +
+	" \x01(\tH\x05R\bprotocol\x88\x01\x01\x12,\n" +
+	"\x0fapp_connections\x182 \x01(\tH\x06R\x0eappConnections\x88\x01\x01\x12<\n" +
 	"\fboot_timeout\x18\v \x01(\v2\x19.google.protobuf.DurationR\vbootTimeout\x12*\n" +
-	"\x0ecpu_millicores\x18\f \x01(\x05H\x06R\rcpuMillicores\x88\x01\x01\x12D\n" +
+	"\x0ecpu_millicores\x18\f \x01(\x05H\aR\rcpuMillicores\x88\x01\x01\x12D\n" +
 	"\x10shutdown_timeout\x18( \x01(\v2\x19.google.protobuf.DurationR\x0fshutdownTimeout\x12\"\n" +
 	"\n" +
-	"start_mode\x18\x14 \x01(\tH\aR\tstartMode\x88\x01\x01\x12*\n" +
-	"\x0eshare_snapshot\x18\x15 \x01(\bH\bR\rshareSnapshot\x88\x01\x01\x12\x1d\n" +
-	"\asuspend\x18\x16 \x01(\tH\tR\asuspend\x88\x01\x01B\x12\n" +
+	"start_mode\x18\x14 \x01(\tH\bR\tstartMode\x88\x01\x01\x12*\n" +
+	"\x0eshare_snapshot\x18\x15 \x01(\bH\tR\rshareSnapshot\x88\x01\x01\x12\x1d\n" +
+	"\asuspend\x18\x16 \x01(\tH\n" +
+	"R\asuspend\x88\x01\x01B\x12\n" +
 	"\x10_max_concurrencyB\x17\n" +
 	"\x15_instance_concurrencyB\x0f\n" +
 	"\r_memory_bytesB\x11\n" +
 	"\x0f_readiness_pathB\x15\n" +
 	"\x13_after_restore_pathB\v\n" +
-	"\t_protocolB\x11\n" +
+	"\t_protocolB\x12\n" +
+	"\x10_app_connectionsB\x11\n" +
 	"\x0f_cpu_millicoresB\r\n" +
 	"\v_start_modeB\x11\n" +
 	"\x0f_share_snapshotB\n" +

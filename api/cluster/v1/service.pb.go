@@ -406,8 +406,10 @@ type RevisionRecord struct {
 	SuspendMode          SuspendMode `protobuf:"varint,41,opt,name=suspend_mode,json=suspendMode,proto3,enum=cirrus.cluster.v1.SuspendMode" json:"suspend_mode,omitempty"`
 	// Zero, as in earlier releases, selects the timeout with which the snapshot was built.
 	BootTimeoutNanos int64 `protobuf:"varint,42,opt,name=boot_timeout_nanos,json=bootTimeoutNanos,proto3" json:"boot_timeout_nanos,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Each request gets a new connection to the app.
+	ConnectsPerRequest bool `protobuf:"varint,50,opt,name=connects_per_request,json=connectsPerRequest,proto3" json:"connects_per_request,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RevisionRecord) Reset() {
@@ -536,6 +538,13 @@ func (x *RevisionRecord) GetBootTimeoutNanos() int64 {
 		return x.BootTimeoutNanos
 	}
 	return 0
+}
+
+func (x *RevisionRecord) GetConnectsPerRequest() bool {
+	if x != nil {
+		return x.ConnectsPerRequest
+	}
+	return false
 }
 
 // DomainRecord maps a custom domain to a service. For routers it is a hint: ServiceRecord.domains decides.
@@ -669,7 +678,7 @@ const file_cluster_v1_service_proto_rawDesc = "" +
 	"\rmoved_domains\x18\x17 \x03(\tR\fmovedDomains\"\\\n" +
 	"\rTrafficTarget\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
-	"\apercent\x18\x02 \x01(\rR\apercentJ\x04\b\x03\x10\x04R\x0fambiguous_dates\"\x92\x05\n" +
+	"\apercent\x18\x02 \x01(\rR\apercentJ\x04\b\x03\x10\x04R\x0fambiguous_dates\"\xc4\x05\n" +
 	"\x0eRevisionRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12!\n" +
 	"\fsnapshot_key\x18\x02 \x01(\tR\vsnapshotKey\x12'\n" +
@@ -685,7 +694,8 @@ const file_cluster_v1_service_proto_rawDesc = "" +
 	"\x0ecpu_millicores\x18\v \x01(\rR\rcpuMillicores\x124\n" +
 	"\x16shutdown_timeout_nanos\x18( \x01(\x03R\x14shutdownTimeoutNanos\x12A\n" +
 	"\fsuspend_mode\x18) \x01(\x0e2\x1e.cirrus.cluster.v1.SuspendModeR\vsuspendMode\x12,\n" +
-	"\x12boot_timeout_nanos\x18* \x01(\x03R\x10bootTimeoutNanos\"\x89\x02\n" +
+	"\x12boot_timeout_nanos\x18* \x01(\x03R\x10bootTimeoutNanos\x120\n" +
+	"\x14connects_per_request\x182 \x01(\bR\x12connectsPerRequest\"\x89\x02\n" +
 	"\fDomainRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +

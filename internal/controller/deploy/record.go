@@ -72,6 +72,7 @@ func appendRevision(record *clusterv1.ServiceRecord, spec *controllerv1.Revision
 		MemoryBytes:          spec.Settings.GetMemoryBytes(),
 		CpuMillicores:        uint32(spec.Settings.GetCpuMillicores()),
 		Protocol:             protocols[spec.Settings.GetProtocol()],
+		ConnectsPerRequest:   spec.Settings.GetAppConnections() == connectionsPerRequest,
 		AfterRestorePath:     spec.Settings.GetAfterRestorePath(),
 		CreateTimeUnixMillis: time.Now().UnixMilli(),
 	})

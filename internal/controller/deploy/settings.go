@@ -26,6 +26,12 @@ const (
 	maxShutdownTimeout = 55 * time.Second
 )
 
+// The values of Settings.AppConnections.
+const (
+	connectionsPerClient  = "per-client"
+	connectionsPerRequest = "per-request"
+)
+
 var protocols = map[string]clusterv1.AppProtocol{
 	"http1": clusterv1.AppProtocol_APP_PROTOCOL_HTTP1,
 	"h2c":   clusterv1.AppProtocol_APP_PROTOCOL_H2C,
@@ -44,6 +50,7 @@ func newDefaultSettings() *cirrusv1.Settings {
 		Warmup:              &cirrusv1.Warmup{},
 		AfterRestorePath:    new(""),
 		Protocol:            new("http1"),
+		AppConnections:      new(connectionsPerClient),
 		BootTimeout:         durationpb.New(30 * time.Second),
 		ShutdownTimeout:     durationpb.New(10 * time.Second),
 		StartMode:           new(startModeAuto),
@@ -59,6 +66,7 @@ func overrideSettings(settings, overrides *cirrusv1.Settings) {
 		settings.ProtoReflect().Set(field, value)
 	}
 	settings.Protocol = new(strings.ToLower(settings.GetProtocol()))
+	settings.AppConnections = new(strings.ToLower(settings.GetAppConnections()))
 	settings.Suspend = new(strings.ToLower(settings.GetSuspend()))
 	settings.StartMode = new(strings.ToLower(settings.GetStartMode()))
 	for _, request := range settings.Warmup.Requests {
@@ -96,8 +104,16 @@ func validateSettings(settings *cirrusv1.Settings) error {
 		checkWarmup(settings.Warmup.Requests),
 		checkStartMode(settings.GetStartMode()),
 		checkSuspendMode(settings.GetSuspend()),
+		checkAppConnections(settings.GetAppConnections()),
 		protocolError,
 	)
+}
+
+func checkAppConnections(mode string) error {
+	if mode != connectionsPerClient && mode != connectionsPerRequest {
+		return fmt.Errorf("app_connections %.40q is neither %q nor %q", mode, connectionsPerClient, connectionsPerRequest)
+	}
+	return nil
 }
 
 func checkRange[T cmp.Ordered](parameter string, value, minimum, maximum T) error {

@@ -58,23 +58,6 @@ func (p appProcess) isGoProgram() bool {
 	return bytes.Contains(firstPage, []byte(noteTypeAndName))
 }
 
-// DetectServerModel implements driver.Inspector.
-func (i *instance) DetectServerModel() (model driver.ServerModel) {
-	visitProcesses(i.sandbox, func(process appProcess) bool {
-		switch {
-		case !process.hasChildren && procfs.HaveSameExecutable(process.pid, process.parentPID):
-			model = driver.ServerWorkerPool
-		case !process.hasSocket():
-		case !process.isGoProgram():
-			model = driver.ServerEventLoop
-		case model == driver.ServerUnknown:
-			model = driver.ServerPreemptive
-		}
-		return model != driver.ServerWorkerPool
-	})
-	return model
-}
-
 func (p appProcess) hasSocket() bool {
 	descriptors, _ := procfs.ListNumbers(p.pid, "fd") // fails if the process has ended
 	return slices.ContainsFunc(descriptors, p.isSocket)

@@ -103,9 +103,19 @@ func (i *instance) CountUnreadBytes(client netip.AddrPort) (int, error) {
 	return state.UnreadBytes, err
 }
 
-// HasClosedConnection implements driver.Inspector.
-func (i *instance) HasClosedConnection(client netip.AddrPort) bool {
-	return sockdiag.IsClosed(i.readSocketState(client))
+// CountUnsentBytes implements driver.Inspector.
+func (i *instance) CountUnsentBytes(client netip.AddrPort) int {
+	state, _ := i.readSocketState(client)
+	return state.UnsentBytes
+}
+
+// WatchReads implements driver.Inspector.
+func (i *instance) WatchReads(client netip.AddrPort) (driver.ReadWatch, error) {
+	watch, err := i.sockets.WatchReads(i.address, client)
+	if err != nil {
+		return nil, err
+	}
+	return watch, nil
 }
 
 // waitForHolder is findHolder once the app can make no further progress with the connection from clientPort.

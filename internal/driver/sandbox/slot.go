@@ -161,6 +161,9 @@ func addSysctls(program *syscallvm.Program) {
 	// Loopback has no latency to cover, and the default maximum lets each stalled stream hold 10 MiB.
 	addWriteFile(program, "/proc/sys/net/ipv4/tcp_rmem", "4096 131072 524288")
 	addWriteFile(program, "/proc/sys/net/ipv4/tcp_wmem", "4096 16384 262144")
+	// Linux resets a closed socket with unsent data once its probe backoff reaches this value, which by
+	// default ends a paused download after about 5 min. The backoff stops at tcp_retries2, which is 15.
+	addWriteFile(program, "/proc/sys/net/ipv4/tcp_orphan_retries", "100")
 	// TIME_WAIT sockets and cached metrics would show one tenant's peers to the next.
 	addWriteFile(program, "/proc/sys/net/ipv4/tcp_max_tw_buckets", "0")
 	addWriteFile(program, "/proc/sys/net/ipv4/tcp_no_metrics_save", "1")

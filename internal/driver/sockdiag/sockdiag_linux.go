@@ -1,4 +1,5 @@
-// Package sockdiag reads the state of another process's TCP socket with sock_diag(7).
+// Package sockdiag reads the state of another process's TCP socket with sock_diag(7),
+// and proves from its final state that no process has read a request.
 package sockdiag
 
 import (
@@ -18,11 +19,15 @@ var ErrNotFound = errors.New("the socket does not exist")
 
 const infoAttribute = 2 // INET_DIAG_INFO
 
-// State describes one end of a connection. In both counts, a FIN is one byte.
+// State describes one end of a connection. In the counts, a FIN is one byte.
 type State struct {
-	UnreadBytes  int
-	WrittenBytes int64 // including those that wait in the send buffer
-	IsOpen       bool  // a process has a descriptor of the socket
+	UnreadBytes   int
+	ReceivedBytes int64 // including UnreadBytes
+	WrittenBytes  int64 // including those that wait in the send buffer
+	UnsentBytes   int
+	IsOpen        bool // a process has a descriptor of the socket
+	PeerPort      uint16
+	Cookie        uint64 // identifies the socket; the kernel never reuses it
 }
 
 // socketID is struct inet_diag_sockid.
@@ -44,7 +49,7 @@ type request struct {
 // response is struct inet_diag_msg.
 type response struct {
 	_, State, _, _               uint8
-	_                            socketID
+	ID                           socketID
 	_, ReceiveQueue, _, _, Inode uint32
 }
 
@@ -74,11 +79,6 @@ func ReadState(diagnosticSocket int, local, peer netip.AddrPort) (State, error) 
 	return parseReply(buffer[:size])
 }
 
-// IsClosed reports whether the results of ReadState prove that no process has a descriptor of the socket.
-func IsClosed(state State, err error) bool {
-	return errors.Is(err, ErrNotFound) || err == nil && !state.IsOpen
-}
-
 func parseReply(reply []byte) (State, error) {
 	payload := reply[unix.SizeofNlMsghdr:]
 	if binary.NativeEndian.Uint16(reply[4:]) == unix.NLMSG_ERROR {
@@ -99,7 +99,10 @@ func parseReply(reply []byte) (State, error) {
 			var info unix.TCPInfo // Older kernels send a prefix of it.
 			copy((*[unix.SizeofTCPInfo]byte)(unsafe.Pointer(&info))[:], attribute.Data)
 			writtenBytes := int64(info.Bytes_sent-info.Bytes_retrans) + int64(info.Notsent_bytes)
-			return State{UnreadBytes: int(socket.ReceiveQueue), WrittenBytes: writtenBytes, IsOpen: socket.Inode != 0}, nil
+			return State{
+				UnreadBytes: int(socket.ReceiveQueue), ReceivedBytes: int64(info.Bytes_received), WrittenBytes: writtenBytes,
+				UnsentBytes: int(info.Notsent_bytes), IsOpen: socket.Inode != 0, PeerPort: binary.BigEndian.Uint16(socket.ID.PeerPort[:]), Cookie: socket.ID.Cookie,
+			}, nil
 		}
 	}
 	return State{}, ErrNotFound

@@ -22,16 +22,17 @@ import (
 
 // Settings is what a restore needs to know about a revision.
 type Settings struct {
-	ServiceID        uint64
-	SnapshotKey      string
-	ArtifactDigest   string
-	MemoryBytes      int64
-	CPUMillicores    int
-	Protocol         clusterv1.AppProtocol
-	AfterRestorePath string
-	ShutdownTimeout  time.Duration // zero selects the default
-	SuspendMode      clusterv1.SuspendMode
-	BootTimeout      time.Duration // zero selects that of the build
+	ServiceID          uint64
+	SnapshotKey        string
+	ArtifactDigest     string
+	MemoryBytes        int64
+	CPUMillicores      int
+	Protocol           clusterv1.AppProtocol
+	ConnectsPerRequest bool
+	AfterRestorePath   string
+	ShutdownTimeout    time.Duration // zero selects the default
+	SuspendMode        clusterv1.SuspendMode
+	BootTimeout        time.Duration // zero selects that of the build
 }
 
 // Revision is one retained revision of a service, in a compact form.
@@ -166,6 +167,7 @@ func convertRevisions(record *clusterv1.ServiceRecord) []Revision {
 					MemoryBytes: revision.MemoryBytes, CPUMillicores: int(revision.CpuMillicores), Protocol: revision.Protocol,
 					AfterRestorePath: revision.AfterRestorePath, ShutdownTimeout: time.Duration(revision.ShutdownTimeoutNanos),
 					SuspendMode: revision.SuspendMode, BootTimeout: time.Duration(revision.BootTimeoutNanos),
+					ConnectsPerRequest: revision.ConnectsPerRequest,
 				},
 				hasTraffic: slices.ContainsFunc(record.Traffic, func(target *clusterv1.TrafficTarget) bool {
 					return target.Revision == revision.Revision

@@ -1,6 +1,7 @@
 // Package forwarder is the host's end of the request path. It accepts sessions
 // from routers, obtains a lease for each stream from an Admitter, and relays
-// the stream to the leased instance. It never sends a request twice.
+// the stream to the leased instance. It never sends a request again
+// once a process of the app may have read a byte of it.
 package forwarder
 
 import (

@@ -2,6 +2,7 @@ package forwarder
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"testing"
@@ -10,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 
-	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/util/quota"
 	"cirrus.example/cirrus/test/harness/knownbug"
 )
@@ -131,67 +131,67 @@ func TestUploadThatAnH2CAppRefusesAndLeavesOpenEnds(t *testing.T) {
 	unfinished.waitForEnd().requireComplete(t, "")
 }
 
-// serveUploadsWithoutClosing answers each upload at its end, and only reports a GOAWAY.
-func (f *fixture) serveUploadsWithoutClosing(onGoAway func()) {
-	f.grant.Endpoint.reuse.SetServerModel(driver.ServerUnknown)
+// serveUploadsWithoutClosing answers each upload at its end, and fails the test at a GOAWAY.
+func (f *fixture) serveUploadsWithoutClosing() {
+	f.disableStarvationCheck()
 	f.serveFrames(func(framer *http2.Framer, frame http2.Frame) {
-		const indexedStatus204 = 0x89 // RFC 7541, appendix A
 		switch frame := frame.(type) {
 		case *http2.DataFrame:
 			if frame.StreamEnded() {
-				_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte{indexedStatus204}, EndStream: true, EndHeaders: true})
+				writeEmptyResponse(framer, frame.StreamID)
 			}
 		case *http2.GoAwayFrame:
-			onGoAway()
+			f.t.Error("the host sent GOAWAY")
 		}
 	})
 }
 
-func TestConnectionsOfOtherServicesLeaveRoomForABufferedBody(t *testing.T) {
-	f := newFixture(t, ProtocolH2C)
-	f.instance.serverModel.Store(uint32(driver.ServerUnknown))
-	f.serveUploadsWithoutClosing(func() {})
-	const capacity = 40
-	lingeringQuota := quota.NewPool(capacity)
-	for _, worker := range f.server.workers {
-		worker.loop.Call(func() { worker.lingeringQuota = lingeringQuota })
-	}
-	sendUploads := func(service string, count int) (lingeringCount int) {
-		for range count {
-			upload := f.startCall(service, chunkedHead)
-			upload.writeBody([]byte("a"))
-			upload.endBody("")
-			upload.waitForEnd()
-		}
-		for _, worker := range f.server.workers {
-			worker.loop.Call(func() {
-				for lingering := range worker.getPool(f.grant.Endpoint).lingering {
-					if lingering.service == service {
-						lingeringCount++
-					}
-				}
-			})
-		}
-		return lingeringCount
-	}
-	require.Less(t, sendUploads("busy", capacity), capacity)
-	f.server.idleCount.Add(maxIdleConnections) // as if the pools of further services were full
-	require.Equal(t, 5, sendUploads("app", 5))
-}
-
-func TestH2CAppClosesTheConnectionOfABodyThatItMayHaveBuffered(t *testing.T) {
-	f := newFixture(t, ProtocolH2C)
-	goAwayReceived := make(chan struct{})
-	f.serveUploadsWithoutClosing(func() { close(goAwayReceived) })
-	upload := f.startCall("app", chunkedHead)
-	upload.writeBody(make([]byte, 1000))
+func (f *fixture) uploadFromNewClient(service string) {
+	f.clientConnectionID++
+	upload := f.startCall(service, chunkedHead)
+	upload.writeBody([]byte("a"))
 	upload.endBody("")
 	upload.waitForEnd()
-	f.requireOutcome(OutcomeCompleted)
-	require.Eventually(t, func() bool { return isSignaled(goAwayReceived) }, testTimeout, time.Millisecond, "the app got no GOAWAY")
-	require.EqualValues(t, 1, f.server.workers[0].idleCount.Load(), "lingering connections")
+	f.waitForLeaseCount(0)
+}
 
-	f.grant.Endpoint.Close()
-	isClosed := func() bool { return f.server.workers[0].idleCount.Load() == 0 }
-	require.Eventually(t, isClosed, answeredUploadTimeout/2, time.Millisecond, "the connection outlasts the instance's shutdown")
+func TestConnectionsOfOtherServicesLeaveRoomForABufferedBody(t *testing.T) {
+	const capacity = 40
+	f, keptQuota := newFixture(t, ProtocolH2C), quota.NewPool(capacity)
+	f.serveUploadsWithoutClosing()
+	for _, worker := range f.server.workers {
+		worker.loop.Call(func() { worker.keptQuota = keptQuota })
+	}
+	for range capacity {
+		f.uploadFromNewClient("busy")
+	}
+	busyCount := f.grant.Endpoint.openCount.Load()
+	require.Less(t, busyCount, int32(capacity))
+	for range 5 {
+		f.uploadFromNewClient("app")
+	}
+	require.Equal(t, busyCount+5, f.grant.Endpoint.openCount.Load())
+}
+
+func TestH2CConnectionStaysOpenForABodyThatItsServerMayHaveBuffered(t *testing.T) {
+	const uploadCount = 2 * maxProbationaryConnections
+	for _, isPerRequest := range []bool{false, true} {
+		t.Run(fmt.Sprint("per-request=", isPerRequest), func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, ProtocolH2C)
+			f.grant.Endpoint.config.IsPerRequest = isPerRequest
+			f.publishGrant()
+			f.serveUploadsWithoutClosing()
+			for range uploadCount {
+				f.uploadFromNewClient("app")
+			}
+			require.EqualValues(t, uploadCount, f.grant.Endpoint.openCount.Load())
+
+			startTime := time.Now()
+			f.uploadFromNewClient("app")
+			f.grant.Endpoint.Close()
+			f.waitForOpenCount(0)
+			require.Greater(t, time.Since(startTime), maxBodyRetention/2, "the stop left the handler no time to read")
+		})
+	}
 }

@@ -1,23 +1,15 @@
 package forwarder
 
 import (
+	"errors"
 	"net/netip"
 	"syscall"
 	"time"
 
+	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sockdiag"
-	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/transport/reactor"
 	"cirrus.example/cirrus/internal/transport/session"
-)
-
-// An app with one thread for each connection cannot serve a new connection while
-// idle ones occupy its threads. So while a connection beyond the endpoint's
-// provenCapacity has no input, idle connections are evicted at these intervals.
-const (
-	minEvictionInterval = 10 * time.Millisecond
-	maxEvictionInterval = 250 * time.Millisecond
-	maxEvictionDelay    = time.Second
 )
 
 // upstream is a connection to an app, in the app's protocol. It carries one
@@ -39,18 +31,24 @@ type upstream interface {
 
 // appConn is the part of an upstream that is the same in both protocols.
 type appConn struct {
-	pool          *idlePool
-	conn          *reactor.Conn
-	upstream      upstream  // embeds this appConn
-	exchange      *exchange // nil while the connection is idle
-	localAddress  netip.AddrPort
-	evictionTimer reactor.Timer
-	idleSince     time.Duration // the time of the dial, until the first exchange completes
-	// clientConnectionID is that of every exchange on the connection. It is set when the first one completes.
+	pool         *idlePool
+	conn         *reactor.Conn
+	upstream     upstream  // embeds this appConn
+	exchange     *exchange // nil while the connection is idle
+	localAddress netip.AddrPort
+	readWatch    driver.ReadWatch // optional
+	// timer checks a new connection for starvation, and closes an idle one.
+	timer    reactor.Timer
+	dialTime time.Duration
+	// bodyTime is the end of the last response whose request body the app's server may have buffered, or zero.
+	bodyTime time.Duration
+	service  string // set with isKept
+	// clientConnectionID is the client connection that may reuse the idle connection. Zero means none.
 	clientConnectionID uint64
 	// unconsumedBytes counts the request body bytes in the output buffer of conn.
 	unconsumedBytes int32
-	wasKeptAlive    bool
+	isKept          bool // has been in the pool
+	isProbationary  bool // see maxProbationaryConnections
 	isStreaming     bool
 	isClosed        bool
 }
@@ -67,36 +65,28 @@ func dialApp(pool *idlePool, protocol Protocol) (*appConn, error) {
 	} else {
 		connection = newHTTP1Conn()
 	}
-	connection.pool, connection.idleSince, connection.localAddress = pool, loop.Now(), sockdiag.ReadLocalAddress(fd)
+	connection.pool, connection.dialTime, connection.localAddress = pool, loop.Now(), sockdiag.ReadLocalAddress(fd)
 	if connection.conn, err = loop.Adopt(fd, connection.upstream); err != nil {
 		return nil, err
 	}
 	connection.conn.DeferErrorUntilRead()
 	pool.worker.dialCount.Add(1)
 	endpoint.dialCount.Add(1)
-	switch capacity := endpoint.provenCapacity.Load(); {
-	case endpoint.openCount.Add(1) <= max(capacity, 1):
-	case capacity > 1: // an app that is not single-threaded is more likely just slow
-		loop.StartTimer(&connection.evictionTimer, maxEvictionInterval, connection)
-	default:
-		loop.StartTimer(&connection.evictionTimer, minEvictionInterval, connection)
-	}
+	connection.startStarvationTimer(endpoint.openCount.Add(1))
 	return connection, nil
 }
 
 func (c *appConn) OnTimer() {
-	loop, endpoint := c.pool.worker.loop, c.pool.endpoint
-	capacity, waitTime := endpoint.provenCapacity.Load(), loop.Now()-c.idleSince
-	if endpoint.openCount.Load() <= max(capacity, 1) || endpoint.keptAliveCount.Load() == 0 && endpoint.reuse.ComputeWindow(loop.Now()) <= 0 {
-		return
+	if c.exchange == nil {
+		c.pool.discardConnection(c)
+	} else {
+		c.checkForStarvation()
 	}
-	// If kept-alive connections take as long, the cause is a lack of CPU, which new connections would worsen.
-	isUnusuallySlow := waitTime >= min(2*time.Duration(endpoint.slowResponseTime.Load()), maxEvictionDelay)
-	if endpoint.keptAliveCount.Load() > 0 && (capacity <= 1 || isUnusuallySlow) {
-		endpoint.mayLimitConnections.Store(true)
-		endpoint.evictIdleConnections()
-	}
-	loop.StartTimer(&c.evictionTimer, min(waitTime, maxEvictionInterval), c)
+}
+
+// mayHoldBody reports whether a close could discard a request body that a handler has yet to read.
+func (c *appConn) mayHoldBody() bool {
+	return c.bodyTime != 0 && c.pool.worker.loop.Now()-c.bodyTime < answeredUploadTimeout
 }
 
 // prepareForStreaming precedes every request that needs more than one write. Nagle's
@@ -111,54 +101,38 @@ func (c *appConn) prepareForStreaming() {
 	}
 }
 
-// consumeSentBytes credits the router with the body bytes that have reached the kernel.
+// consumeSentBytes credits the router with the body bytes that have reached the kernel, unless the exchange keeps a copy.
 func (c *appConn) consumeSentBytes() {
-	if c.unconsumedBytes > 0 {
+	if c.unconsumedBytes > 0 && c.exchange.early == nil {
 		c.exchange.stream.Consume(int(c.unconsumedBytes))
 		c.unconsumedBytes = 0
 	}
 }
 
-// completeExchange pools or closes the connection, and then ends the exchange with a whole response.
+// completeExchange pools the connection, unless it is closed, and then ends the exchange with a whole response.
 func (c *appConn) completeExchange(trailers []byte, isReusable bool) {
 	finished := c.exchange
-	c.exchange, c.unconsumedBytes = nil, 0
-	if isReusable && finished.clientConnectionID != 0 {
+	c.exchange, c.unconsumedBytes, c.clientConnectionID = nil, 0, 0
+	if isReusable {
 		c.clientConnectionID = finished.clientConnectionID
-		c.markKeptAlive()
-		c.conn.ResumeRead()
-		c.pool.putConnection(c)
-	} else {
-		c.close()
+	}
+	if !c.isClosed {
+		c.pool.putConnection(c, finished.service)
 	}
 	finished.complete(trailers)
 }
 
-func (c *appConn) markKeptAlive() {
-	if c.wasKeptAlive {
-		return
-	}
-	c.wasKeptAlive = true
-	endpoint := c.pool.endpoint
-	if count := endpoint.keptAliveCount.Add(1); count > endpoint.provenCapacity.Load() {
-		endpoint.provenCapacity.Store(count)
-	}
-}
-
-// handleFailure ends a broken connection. Its request may be retried only if none of it was written.
+// handleFailure ends a broken connection.
 func (c *appConn) handleFailure(err error) {
-	if c.exchange != nil && !c.wasKeptAlive && !c.exchange.hasResponse {
-		c.pool.endpoint.recordRefusedConnection()
-	}
 	switch {
 	case c.exchange == nil:
 		c.pool.discardConnection(c)
+	case c.exchange.canResend() && !errors.Is(err, syscall.ECONNREFUSED):
+		c.exchange.resendIfUnread(err)
 	case c.conn.HasSent():
+		loss := c.describeLoss()
 		c.reset()
-		c.exchange.failConnection(err)
-	case c.wasKeptAlive:
-		c.reset()
-		c.exchange.reject(OutcomeCanceled, failure.Unavailable, session.RetryHere)
+		c.exchange.failConnection(err, loss)
 	default:
 		c.reset()
 		c.exchange.rejectUnconnected(err)
@@ -185,10 +159,14 @@ func (c *appConn) close() {
 // detachSocket ends the appConn and passes its socket to the caller.
 func (c *appConn) detachSocket() *reactor.Conn {
 	c.isClosed = true
-	c.pool.worker.loop.StopTimer(&c.evictionTimer)
+	c.pool.worker.loop.StopTimer(&c.timer)
 	c.pool.endpoint.openCount.Add(-1)
-	if c.wasKeptAlive {
-		c.pool.endpoint.keptAliveCount.Add(-1)
+	if c.readWatch != nil {
+		c.readWatch.Close()
+	}
+	if c.isKept {
+		c.pool.endpoint.keptCount.Add(-1)
+		c.pool.worker.keptQuota.Release(c.service, 1)
 	}
 	return c.conn
 }

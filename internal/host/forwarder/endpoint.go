@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"cmp"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -29,13 +30,24 @@ type Instance interface {
 	Restored() <-chan struct{}
 	Exited() <-chan struct{}
 	IsCrashing() bool
-	DetectServerModel() driver.ServerModel
-	HasEventLoop() bool
+	IsBusy() bool
 	ForksPerConnection() bool
 	WaitForWorker(client netip.AddrPort)
 	WatchForCrash(client netip.AddrPort) driver.CrashWatch
 	CountUnreadBytes(client netip.AddrPort) (int, error)
-	HasClosedConnection(client netip.AddrPort) bool
+	CountUnsentBytes(client netip.AddrPort) int
+	WatchReads(client netip.AddrPort) (driver.ReadWatch, error)
+}
+
+// EndpointConfig holds the settings of an instance's revision. Every field is optional.
+type EndpointConfig struct {
+	Protocol Protocol
+	// IsPerRequest gives each request a new connection.
+	IsPerRequest    bool
+	ShutdownTimeout time.Duration
+	History         *keepalive.History
+	// OnReuseDisabled follows the first call of History.DisableReuse, on no event loop.
+	OnReuseDisabled func()
 }
 
 // Endpoint holds the connections to one instance, and what is known about how it treats them.
@@ -43,10 +55,9 @@ type Endpoint struct {
 	*silence.Tracker
 
 	instance    Instance
-	protocol    Protocol
 	source      telemetry.Source
+	config      EndpointConfig
 	privatePath *privatepath.Matcher // nil unless HidePath has set it
-	reuse       keepalive.Policy
 
 	overlapStartTime time.Time    // zero unless the first leases preceded the end of the restore
 	overlapDuration  atomic.Int64 // a time.Duration; zero until EndOverlap
@@ -55,21 +66,12 @@ type Endpoint struct {
 	requestCount atomic.Int64
 
 	// Counts of connections, over all loops.
-	dialCount      atomic.Int64
-	openCount      atomic.Int32
-	keptAliveCount atomic.Int32 // open, and have completed an exchange
-	lingeringCount atomic.Int32 // not in openCount
-	provenCapacity atomic.Int32 // the highest keptAliveCount so far
-	// slowResponseTime is a decaying maximum of the response times on kept-alive connections.
-	slowResponseTime atomic.Int64
-	// mayLimitConnections means that a new connection has had to wait beside idle ones.
-	mayLimitConnections atomic.Bool
-	// hasRefusedConnection means that the app has closed a new connection unanswered, beside kept-alive ones.
-	hasRefusedConnection atomic.Bool
-	// rejectsLingering is set by stopLingeringForHandlers.
-	rejectsLingering atomic.Bool
-	// probingPool is the only pool that keeps another client's connection to measure the keep-alive timeout.
-	probingPool atomic.Pointer[idlePool]
+	dialCount    atomic.Int64
+	openCount    atomic.Int32
+	keptCount    atomic.Int32 // open, and have been in a pool
+	maxKeptCount atomic.Int32 // the highest keptCount so far
+
+	isCheckingStarvation atomic.Bool
 
 	mutex    sync.Mutex
 	pools    []*idlePool // one for each loop that has used the endpoint
@@ -77,8 +79,12 @@ type Endpoint struct {
 }
 
 // NewEndpoint returns the Endpoint that every lease on instance must share. It does no I/O.
-func NewEndpoint(instance Instance, protocol Protocol) *Endpoint {
-	return &Endpoint{instance: instance, protocol: protocol, Tracker: silence.NewTracker(), createTime: reactor.ReadClock()}
+func NewEndpoint(instance Instance, config EndpointConfig) *Endpoint {
+	if config.History == nil {
+		config.History = new(keepalive.History)
+	}
+	config.ShutdownTimeout = cmp.Or(config.ShutdownTimeout, driver.DefaultGracePeriod)
+	return &Endpoint{instance: instance, config: config, Tracker: silence.NewTracker(), createTime: reactor.ReadClock()}
 }
 
 // BeginOverlap must precede the first lease on an instance that is still being restored.
@@ -99,14 +105,6 @@ func (e *Endpoint) CountRequests() int64 { return e.requestCount.Load() }
 
 // CountDials returns the number of connections that have been opened, including closed ones.
 func (e *Endpoint) CountDials() int64 { return e.dialCount.Load() }
-
-// recordResponseTime may lose a concurrent update. It writes nothing while responses are fast.
-func (e *Endpoint) recordResponseTime(duration time.Duration) {
-	previous := time.Duration(e.slowResponseTime.Load())
-	if max(previous, duration) > maxEvictionInterval/2 {
-		e.slowResponseTime.Store(int64(max(duration, previous-previous/32)))
-	}
-}
 
 // Close closes the idle connections. Call it when the instance stops or exits.
 // It does not block, and may be called from any goroutine, repeatedly.
@@ -129,37 +127,20 @@ func (e *Endpoint) addPool(pool *idlePool) (ok bool) {
 	return !e.isClosed
 }
 
-// recordRefusedConnection makes the loops share one bound on idle connections, since the app may have a limit.
-// They do not from the start, because that costs dials, and each close can cancel a handler after its last byte.
-func (e *Endpoint) recordRefusedConnection() {
-	e.stopLingeringForHandlers()
-	if e.keptAliveCount.Load() > 0 {
-		e.hasRefusedConnection.Store(true)
-		e.evictIdleConnections()
+// lowerLimitTemporarily follows a sign that the app cannot serve openCount connections at once.
+func (e *Endpoint) lowerLimitTemporarily(openCount int32) {
+	if e.keptCount.Load() > 0 {
+		e.config.History.LowerLimitTemporarily(openCount, reactor.ReadClock())
+		e.closeIdleAboveBounds()
 	}
 }
 
-// evictFromAnotherPool closes at most one idle connection, and does not wait for its loop.
-func (e *Endpoint) evictFromAnotherPool(dialingPool *idlePool) {
+// closeIdleAboveBounds does not wait for the loops.
+func (e *Endpoint) closeIdleAboveBounds() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, pool := range e.pools {
-		if pool != dialingPool && pool.spareCount.Load() > 0 {
-			pool.spareCount.Add(-1)
-			pool.worker.loop.Post(pool.closeOldest)
-			return
-		}
-	}
-}
-
-// evictIdleConnections closes one idle connection on each loop.
-func (e *Endpoint) evictIdleConnections() { e.postToPools((*idlePool).closeOldest) }
-
-func (e *Endpoint) postToPools(task func(*idlePool)) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for _, pool := range e.pools {
-		pool.worker.loop.Post(func() { task(pool) })
+		pool.worker.loop.Post(pool.closeAboveBounds)
 	}
 }
 

@@ -23,10 +23,10 @@ const maxInterimHeadBytes = 1 << 20
 type exchangeState uint8
 
 const (
-	stateAdmitting      exchangeState = iota // no byte has been sent to an instance
-	stateAwaitingWorker                      // connection is set, and the request waits for the app to fork
-	stateRelaying                            // connection is set
-	stateFinished                            // the lease is released
+	stateAdmitting exchangeState = iota // no byte has been sent to an instance
+	stateWaiting                        // connection is set, and the request waits for the app to fork, or for a resend
+	stateRelaying                       // connection is set
+	stateFinished                       // the lease is released
 )
 
 // exchange is one stream, from its ACQUIRE to the release of its lease. It implements backlog.Request.
@@ -37,7 +37,9 @@ type exchange struct {
 	lease      Lease
 	endpoint   *Endpoint
 	connection *appConn
-	early      *earlyRequest
+	// early holds the request until it is sent, and then is its copy for as long as it can be resent.
+	early *earlyRequest
+	resendState
 	// crashWatch is set while an HTTP/1 response may be close-delimited.
 	crashWatch driver.CrashWatch
 	// upload is set if the response ended before the app had read the request.
@@ -123,7 +125,7 @@ func (e *exchange) canDeliver() bool { return e.endpoint != nil && !e.isHeld }
 
 func (e *exchange) startEarlyRequest() {
 	switch {
-	case e.early == nil || !e.canDeliver():
+	case e.early == nil || !e.canDeliver() || e.state != stateAdmitting:
 	case e.router.backlog.CanStartNow():
 		e.Start()
 	default:
@@ -170,7 +172,6 @@ func (e *exchange) OnTimer() {
 		e.lease.MarkAnswered()
 	}
 	e.holdIfDue()
-	e.readAheadIfAppClosed()
 	e.sampleSocketMemory()
 	e.startTimer()
 }
@@ -190,45 +191,64 @@ func (e *exchange) startRelay(head *session.RequestHead) {
 		e.reject(OutcomeCanceled, failure.NoCapacity, session.RetryElsewhere)
 		return
 	}
-	var err error
-	pool := e.router.getPool(e.endpoint)
 	// Some clients offer TLS (RFC 2817) with ordinary requests. A server may ignore the offer, and h2cConn.sendHead drops its fields.
-	if head.Framing == session.BodyUpgrade && e.endpoint.protocol == ProtocolH2C && offersOnlyTLS(head) {
+	if head.Framing == session.BodyUpgrade && e.endpoint.config.Protocol == ProtocolH2C && offersOnlyTLS(head) {
 		head.Framing = session.BodyNone
 	}
 	// HTTP/2 has no Upgrade. Servers that offer WebSockets beside h2c accept HTTP/1.1 on the same port.
-	e.isProtocolOverridden = head.Framing == session.BodyUpgrade && e.endpoint.protocol == ProtocolH2C
+	e.isProtocolOverridden = head.Framing == session.BodyUpgrade && e.endpoint.config.Protocol == ProtocolH2C
+	e.connectAndSend(head)
+}
+
+func (e *exchange) connectAndSend(head *session.RequestHead) {
+	pool, protocol := e.router.getPool(e.endpoint), e.endpoint.config.Protocol
 	if e.isProtocolOverridden {
-		e.connection, err = dialApp(pool, ProtocolHTTP1)
-	} else {
-		e.connection, err = pool.takeConnection(e.clientConnectionID)
+		protocol = ProtocolHTTP1
 	}
-	if err != nil {
-		e.rejectUnconnected(err)
-		return
+	var connection *appConn
+	if !e.isProtocolOverridden && e.resendCount == 0 {
+		connection = pool.takeConnection(e.clientConnectionID)
 	}
-	e.connection.upstream.beginExchange(e)
-	if e.connection.wasKeptAlive || e.endpoint.protocol == ProtocolH2C || !e.endpoint.instance.ForksPerConnection() {
+	if connection == nil {
+		var err error
+		if connection, err = pool.dial(protocol); err != nil {
+			e.rejectUnconnected(err)
+			return
+		}
+	}
+	e.connection = connection
+	connection.upstream.beginExchange(e)
+	if connection.isKept || e.endpoint.config.Protocol == ProtocolH2C || !e.endpoint.instance.ForksPerConnection() {
 		e.sendRequest(head)
 		return
 	}
 	// Until it has the request, the new worker cannot answer, crash and be reaped unobserved.
-	e.state = stateAwaitingWorker
+	e.state = stateWaiting
 	e.holdHead(head)
-	instance, client := e.endpoint.instance, e.connection.localAddress
 	go func() {
-		instance.WaitForWorker(client)
-		e.postToLoop(func() { e.sendRequest(&e.early.head) })
+		e.endpoint.instance.WaitForWorker(connection.localAddress)
+		e.postToLoop(func() {
+			if !connection.isClosed {
+				e.sendRequest(&e.early.head)
+			}
+		})
 	}()
 }
 
 // sendRequest sends head and whatever has arrived of the body.
 func (e *exchange) sendRequest(head *session.RequestHead) {
 	e.state = stateRelaying
-	e.lease.MarkDelivered()
-	e.recordDelivery()
-	if head.Framing != session.BodyNone || e.endpoint.protocol == ProtocolH2C {
+	if e.resendCount == 0 {
+		e.lease.MarkDelivered()
+		e.recordDelivery()
+	}
+	if head.Framing != session.BodyNone || e.endpoint.config.Protocol == ProtocolH2C {
 		e.connection.prepareForStreaming()
+	}
+	keepsCopy := e.mayNeedResend()
+	if keepsCopy && e.copyRequest(head) {
+		e.connection.handleFailure(errClosedByApp)
+		return
 	}
 	target := e.connection.upstream
 	if target.sendHead(head); e.early == nil {
@@ -238,8 +258,9 @@ func (e *exchange) sendRequest(head *session.RequestHead) {
 	if e.early.hasEnded {
 		target.sendEnd(e.early.trailers)
 	}
-	e.early.body.Reset()
-	e.early = nil
+	if !keepsCopy {
+		e.discardEarlyRequest()
+	}
 }
 
 func (e *exchange) IsPending() bool { return e.state == stateAdmitting }
@@ -268,20 +289,23 @@ func (e *exchange) OnHead(head *session.RequestHead) {
 
 func (e *exchange) OnData(data []byte) {
 	e.requestBodyBytes += int64(len(data))
+	if e.early != nil {
+		e.early.body.Append(data)
+	}
 	if e.state == stateRelaying {
 		e.connection.upstream.sendData(data)
-		return
+		e.startReadPoll()
 	}
-	e.early.body.Append(data)
 }
 
 func (e *exchange) OnEnd(trailers []byte) {
 	e.hasRequestEnded = true
+	if e.early != nil {
+		e.early.trailers, e.early.hasEnded = bytes.Clone(trailers), true
+	}
 	if e.state == stateRelaying {
 		e.connection.upstream.sendEnd(trailers)
-		return
 	}
-	e.early.trailers, e.early.hasEnded = bytes.Clone(trailers), true
 }
 
 func (e *exchange) OnWritable() { e.connection.upstream.resumeResponse() }

@@ -53,7 +53,7 @@ func (e *exchange) failInstance(cause error) {
 // failConnection ends an exchange whose app connection broke after request bytes
 // were written. An instance accepts connections before its restore completes,
 // and if that fails, the app has read none of them.
-func (e *exchange) failConnection(cause error) {
+func (e *exchange) failConnection(cause error, loss connectionLoss) {
 	instance := e.endpoint.instance
 	go func() {
 		select {
@@ -61,6 +61,7 @@ func (e *exchange) failConnection(cause error) {
 		case <-instance.Exited():
 		}
 		waitForCrashedInstance(instance)
+		e.endpoint.recordFailedRequest(loss)
 		e.postToLoop(func() {
 			if isSignaled(instance.Restored()) {
 				e.failInstance(cause)
@@ -74,6 +75,11 @@ func (e *exchange) failConnection(cause error) {
 // rejectUnconnected ends an exchange that got no connection to its instance.
 func (e *exchange) rejectUnconnected(cause error) {
 	e.router.logger.Debug("cannot connect to instance", "instance", e.leased.Instance, "error", cause)
+	if e.wasSent {
+		e.state = stateWaiting
+		e.failConnection(cause, connectionLoss{})
+		return
+	}
 	for _, exhausted := range []error{driver.ErrNoCapacity, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOBUFS, syscall.ENOSPC, syscall.EADDRNOTAVAIL} {
 		if errors.Is(cause, exhausted) {
 			e.reject(OutcomeCanceled, failure.NoCapacity, session.RetryElsewhere)
@@ -119,14 +125,12 @@ func (e *exchange) release(outcome Outcome) {
 	if e.upload != nil {
 		e.router.loop.StopTimer(&e.upload.timer)
 	}
-	if e.early != nil {
-		e.early.body.Reset()
-	}
+	e.discardEarlyRequest()
 	e.releaseQuota()
 	if e.lease != nil {
 		e.lease.Release(outcome, e.hasResponse)
 	}
-	e.connection, e.early, e.lease = nil, nil, nil
+	e.connection, e.lease = nil, nil
 	e.router.outcomeCounts[outcome].Add(1)
 }
 

@@ -47,8 +47,8 @@ type fakeInstance struct {
 	restored, exited chan struct{}
 	isCrashing       atomic.Bool
 	hidesSockets     atomic.Bool
-	hasEventLoop     atomic.Bool
-	serverModel      atomic.Uint32
+	isBusy           atomic.Bool
+	monitor          *sockdiag.Monitor
 	connectCount     atomic.Int32
 }
 
@@ -56,13 +56,10 @@ func (i *fakeInstance) Restored() <-chan struct{} { return i.restored }
 func (i *fakeInstance) Exited() <-chan struct{}   { return i.exited }
 func (i *fakeInstance) IsCrashing() bool          { return i.isCrashing.Load() }
 
-func (i *fakeInstance) DetectServerModel() driver.ServerModel {
-	return driver.ServerModel(i.serverModel.Load())
-}
 func (*fakeInstance) ForksPerConnection() bool     { return false }
 func (*fakeInstance) WaitForWorker(netip.AddrPort) {}
 
-func (i *fakeInstance) HasEventLoop() bool { return i.hasEventLoop.Load() }
+func (i *fakeInstance) IsBusy() bool { return i.isBusy.Load() }
 
 func (i *fakeInstance) WatchForCrash(netip.AddrPort) driver.CrashWatch {
 	return fakedriver.CrashWatch(i.isCrashing.Load())
@@ -80,8 +77,17 @@ func (i *fakeInstance) readSocketState(client netip.AddrPort) (sockdiag.State, e
 	return sockdiag.ReadState(socket, netip.MustParseAddrPort(i.listener.Addr().String()), client)
 }
 
-func (i *fakeInstance) HasClosedConnection(client netip.AddrPort) bool {
-	return sockdiag.IsClosed(i.readSocketState(client))
+func (i *fakeInstance) WatchReads(client netip.AddrPort) (driver.ReadWatch, error) {
+	watch, err := i.monitor.StartWatch(client, func() (sockdiag.State, error) { return i.readSocketState(client) })
+	if err != nil {
+		return nil, err
+	}
+	return watch, nil
+}
+
+func (i *fakeInstance) CountUnsentBytes(client netip.AddrPort) int {
+	state, _ := i.readSocketState(client)
+	return state.UnsentBytes
 }
 
 func (i *fakeInstance) CountUnreadBytes(client netip.AddrPort) (int, error) {
@@ -169,8 +175,12 @@ func newFixture(t testing.TB, protocol Protocol) *fixture {
 	f := &fixture{t: t, clientConnectionID: 1, waiters: make(chan Waiter, 16)}
 	f.instance = &fakeInstance{listener: listenOnLoopback(t), restored: make(chan struct{}), exited: make(chan struct{})}
 	close(f.instance.restored)
-	f.grant = Decision{Leased: session.Leased{Revision: 1, Instance: "i-1"}, Endpoint: NewEndpoint(f.instance, protocol), Deadline: time.Hour}
-	f.setServerModel(driver.ServerPreemptive)
+	f.grant = Decision{Leased: session.Leased{Revision: 1, Instance: "i-1"}, Endpoint: NewEndpoint(f.instance, EndpointConfig{Protocol: protocol}), Deadline: time.Hour}
+	socket, err := unix.Socket(unix.AF_NETLINK, sockdiag.SocketType, unix.NETLINK_SOCK_DIAG)
+	require.NoError(t, err)
+	f.instance.monitor, err = sockdiag.NewMonitor(socket, uint16(f.instance.listener.Addr().(*net.TCPAddr).Port))
+	require.NoError(t, err)
+	t.Cleanup(f.instance.monitor.Close)
 
 	issue, listener := pkitest.NewIssuer(t), listenOnLoopback(t)
 	group, err := reactor.NewGroup(2)
@@ -188,12 +198,6 @@ func newFixture(t testing.TB, protocol Protocol) *fixture {
 	f.clientConfig = session.ClientConfig{Address: listener.Addr().String(), TLS: issue(pki.RoleRouter, "router").ClientTLS(pki.RoleHost, "host")}
 	f.dialSession()
 	return f
-}
-
-// setServerModel also gives the endpoint the model at once.
-func (f *fixture) setServerModel(model driver.ServerModel) {
-	f.instance.serverModel.Store(uint32(model))
-	f.grant.Endpoint.reuse.SetServerModel(model)
 }
 
 func listenOnLoopback(t testing.TB) net.Listener {
@@ -222,8 +226,8 @@ func (f *fixture) requireOutcome(expected Outcome) {
 
 func (f *fixture) serveHTTP(handler http.HandlerFunc) {
 	server := &http.Server{Handler: handler, Protocols: new(http.Protocols)}
-	server.Protocols.SetHTTP1(f.grant.Endpoint.protocol == ProtocolHTTP1)
-	server.Protocols.SetUnencryptedHTTP2(f.grant.Endpoint.protocol == ProtocolH2C)
+	server.Protocols.SetHTTP1(f.grant.Endpoint.config.Protocol == ProtocolHTTP1)
+	server.Protocols.SetUnencryptedHTTP2(f.grant.Endpoint.config.Protocol == ProtocolH2C)
 	go func() { _ = server.Serve(f.instance.listener) }()
 	f.t.Cleanup(func() { _ = server.Close() })
 }
@@ -251,6 +255,18 @@ func serveRawConnection(conn net.Conn, respond func(net.Conn, int) bool) {
 			return
 		}
 	}
+}
+
+// waitForInput returns once a read would not block.
+func waitForInput(conn *net.TCPConn) error {
+	rawConn, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return rawConn.Read(func(fd uintptr) bool {
+		_, _, err := unix.Recvfrom(int(fd), make([]byte, 1), unix.MSG_PEEK)
+		return !errors.Is(err, unix.EAGAIN)
+	})
 }
 
 func respondWith(text string, keepsOpen bool) func(net.Conn, int) bool {

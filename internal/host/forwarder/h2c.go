@@ -95,7 +95,9 @@ func (c *h2cConn) cancelStream() {
 }
 
 func (c *h2cConn) OnData(data []byte) (consumed int) {
-	c.pool.worker.loop.StopTimer(&c.evictionTimer)
+	if c.exchange != nil {
+		c.pool.worker.loop.StopTimer(&c.timer)
+	}
 	consumed = measureFrames(data)
 	var err error
 	for c.input.Reset(data[:consumed]); err == nil && c.input.Len() > 0; {
@@ -114,6 +116,8 @@ func (c *h2cConn) OnData(data []byte) (consumed int) {
 		c.OnError(errFieldBlockTooLarge)
 	case c.conn.Buffered() > h2cMaxOutput:
 		c.OnError(errUnreadReplies)
+	case c.exchange == nil && c.hasGoAway && c.mayHoldBody():
+		c.clientConnectionID = 0
 	case c.exchange == nil && c.hasGoAway:
 		c.pool.discardConnection(&c.appConn)
 	case c.exchange != nil:
@@ -170,6 +174,7 @@ func (c *h2cConn) handleFrame(frame http2.Frame) error {
 	if c.phase == phaseUnrequested || frame.Header().StreamID != c.streamID {
 		return nil
 	}
+	c.exchange.discardCopy()
 	return c.handleStreamFrame(frame)
 }
 
@@ -204,7 +209,7 @@ func (c *h2cConn) OnEOF() { c.OnError(errClosedByApp) }
 
 func (c *h2cConn) OnError(err error) {
 	if c.phase == phaseUpload {
-		c.hasGoAway = true
+		c.close()
 		c.finishExchange()
 	} else if reset, isReset := errors.AsType[streamResetError](err); isReset {
 		c.failResetStream(reset)
@@ -225,26 +230,21 @@ func (c *h2cConn) endUpload() {
 	c.finishExchange()
 }
 
-// mayHaveBufferedBody reports whether the app's handler may still read a request body that its server has received.
-// The end of a gRPC call, and of any response of a Go server, the only kind whose connections are reused, ends the handler's input.
+// mayHaveBufferedBody reports whether the app's handler may still read a request body that its server
+// has received, and would discard at a close. The end of a gRPC call ends the handler's input.
 func (c *h2cConn) mayHaveBufferedBody() bool {
-	return c.hasRequestEnded && c.exchange.requestBodyBytes > 0 && !c.isGRPC && c.pool.endpoint.reuse.ComputeWindow(c.pool.worker.loop.Now()) <= 0
+	return c.hasRequestEnded && (c.isEndReported || c.exchange.requestBodyBytes > 0 && !c.isGRPC)
 }
 
+// finishExchange sends no GOAWAY, after which Node would not notice the host's close and never finish its shutdown.
 func (c *h2cConn) finishExchange() {
-	if c.isEndReported && c.hasRequestEnded || c.mayHaveBufferedBody() {
-		timeout := refusedUploadTimeout
-		// After GOAWAY, the server closes when its handler has finished. Node then no longer
-		// sees the host's close, so a handler that abandons the body would block its shutdown.
-		if !c.exchange.hasErrorStatus {
-			timeout = answeredUploadTimeout
-			_ = c.framer.WriteGoAway(0, http2.ErrCodeNo, nil)
-		}
-		c.pool.endpoint.reuse.RecordUnreused(c.pool.endpoint.instance)
-		c.startLingering(timeout)
+	if c.mayHaveBufferedBody() {
+		c.bodyTime = c.pool.worker.loop.Now()
 	}
-	isReusable := !c.isClosed && !c.hasGoAway && !c.mayEndConnection && c.streamID < math.MaxInt32 &&
-		!c.conn.HasPendingInput() && c.unconsumedBytes == 0
+	isReusable := !c.hasGoAway && !c.mayEndConnection && c.streamID < math.MaxInt32 && c.unconsumedBytes == 0
+	if !isReusable && !c.mayHoldBody() {
+		c.close()
+	}
 	trailers := c.responseTrailers
 	c.requestBody.Reset()
 	c.stopCoalescingTimer()

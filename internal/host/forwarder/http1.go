@@ -45,8 +45,8 @@ type http1Relay struct {
 	hasRequestEnded  bool
 	isSuccessful     bool // the status is 2xx
 	isAcknowledging  bool
+	forbidsReuse     bool
 	mustClose        bool
-	mayLinger        bool // the response has a known length, so its end need not be that of its handler
 	hasAppClosed     bool
 	isWriteClosed    bool
 }
@@ -100,7 +100,7 @@ func (c *http1Conn) OnDrained() {
 }
 
 func (c *http1Conn) OnData(data []byte) (consumed int) {
-	c.pool.worker.loop.StopTimer(&c.evictionTimer)
+	c.pool.worker.loop.StopTimer(&c.timer)
 	switch c.phase {
 	case phaseUnrequested:
 		c.handleFailure(errUnrequestedOutput)
@@ -108,6 +108,7 @@ func (c *http1Conn) OnData(data []byte) (consumed int) {
 	case phaseUpload:
 		return len(data)
 	}
+	c.exchange.discardCopy()
 	for c.phase == phaseHead {
 		headLength, err := c.forwardHead(data[consumed:])
 		if err != nil {
@@ -121,7 +122,7 @@ func (c *http1Conn) OnData(data []byte) (consumed int) {
 		consumed += headLength
 	}
 	for consumed < len(data) && !c.body.IsDone() {
-		payload, length, err := c.body.Decode(data[consumed:min(consumed+reactor.ReadSize, len(data))])
+		payload, length, err := c.body.Decode(data[consumed:])
 		if err != nil {
 			c.exchange.failResponse(err)
 			return len(data)
@@ -129,15 +130,10 @@ func (c *http1Conn) OnData(data []byte) (consumed int) {
 		c.webSocket.scanFrames(payload)
 		if consumed += length; len(payload) > 0 && !c.exchange.stream.Write(payload) {
 			c.conn.PauseRead()
-			if len(data)-consumed > reactor.ReadSize && !c.body.IsDone() {
-				return consumed // What readAheadIfAppClosed has retained is subject to flow control too.
-			}
 		}
 	}
 	if c.body.IsDone() {
-		if consumed < len(data) {
-			c.mustClose, c.mayLinger = true, false
-		}
+		c.mustClose = c.mustClose || consumed < len(data)
 		c.endResponse()
 	} else {
 		c.acknowledgeInput()
@@ -185,8 +181,8 @@ func (c *http1Conn) forwardHead(data []byte) (length int, err error) {
 }
 
 func (c *http1Conn) beginBody(response *http1.Response) {
-	if endpoint := c.pool.endpoint; c.wasKeptAlive {
-		endpoint.recordResponseTime(c.pool.worker.loop.Now() - c.exchange.startTime)
+	if response.Status == http.StatusServiceUnavailable && response.Close && !c.isKept {
+		c.pool.endpoint.recordFailedRequest(c.describeLoss()) // That is how a server such as uvicorn refuses a connection.
 	}
 	c.phase, c.body = phaseBody, response.NewBodyDecoder(c.isHeadMethod)
 	c.isSuccessful = response.Status < http.StatusMultipleChoices
@@ -194,8 +190,10 @@ func (c *http1Conn) beginBody(response *http1.Response) {
 	// and a request body that the app has left unread would corrupt the next request.
 	maySendStrayBody := c.isHeadMethod || c.body.IsDone() && (response.Chunked || response.ContentLength > 0)
 	mayHaveUnreadBody := c.framing != session.BodyNone && !c.isSuccessful
-	c.mustClose = response.Close || c.body.IsCloseDelimited() || c.framing == session.BodyUpgrade || maySendStrayBody || mayHaveUnreadBody
-	c.mayLinger = (c.body.IsDone() || !response.Chunked) && !c.body.IsCloseDelimited() && c.framing != session.BodyUpgrade
+	// A server such as uvicorn closes the connection after it has answered an exception.
+	mayCloseUnannounced := response.Status >= http.StatusInternalServerError
+	c.forbidsReuse = response.Close || maySendStrayBody || mayHaveUnreadBody || mayCloseUnannounced
+	c.mustClose = c.body.IsCloseDelimited() || c.framing == session.BodyUpgrade
 	switch {
 	case !c.body.IsCloseDelimited():
 		c.exchange.closeCrashWatch()
@@ -234,7 +232,7 @@ func (c *http1Conn) endResponse() {
 		c.finishExchange(c.body.Trailers())
 		return
 	}
-	c.phase, c.mustClose = phaseUpload, true
+	c.phase, c.forbidsReuse = phaseUpload, true
 	c.exchange.endResponseEarly(c.body.Trailers())
 	c.conn.ResumeRead()
 }
@@ -246,10 +244,11 @@ func (c *http1Conn) finishIfUploaded() {
 }
 
 func (c *http1Conn) finishExchange(trailers []byte) {
-	if c.mayLinger && c.hasRequestEnded && !c.hasAppClosed && c.conn.Buffered() == 0 {
-		c.lingerForHandler()
+	isIdle := c.hasRequestEnded && !c.hasAppClosed && !c.isWriteClosed && !c.conn.HasPendingInput() && c.conn.Buffered() == 0
+	if c.mustClose || !isIdle || c.conn.IsClosed() {
+		c.close()
 	}
-	isReusable := !c.isClosed && !c.mustClose && !c.conn.HasPendingInput() && c.conn.Buffered() == 0
+	isReusable := !c.forbidsReuse
 	c.http1Relay = http1Relay{}
 	c.completeExchange(trailers, isReusable)
 }

@@ -94,7 +94,6 @@ func TestRefusalDuringAnUploadSurvivesTheAppsReset(t *testing.T) {
 
 func TestRequestOnADroppedReusedConnectionRunsOnce(t *testing.T) {
 	f := newFixture(t, ProtocolHTTP1)
-	f.grant.Endpoint.reuse.RecordSurvival(time.Hour)
 	var runCount atomic.Int32
 	f.serveRaw(func(conn net.Conn, requestIndex int) bool {
 		runCount.Add(1)

@@ -9,6 +9,7 @@ import (
 var (
 	sessionsMetric = prometheus.NewDesc("cirrus_host_sessions", "Open sessions from routers.", nil, nil)
 	dialsMetric    = prometheus.NewDesc("cirrus_host_app_connections_opened_total", "Connections opened to instances.", nil, nil)
+	resendsMetric  = prometheus.NewDesc("cirrus_host_requests_resent_total", "Requests sent on a new connection because the app had closed one without reading them.", nil, nil)
 	streamsMetric  = prometheus.NewDesc("cirrus_host_forwarded_streams_total", "Finished session streams.", []string{"outcome"}, nil)
 )
 
@@ -22,6 +23,7 @@ func (c collector) Describe(descriptions chan<- *prometheus.Desc) {
 func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	metrics <- prometheus.MustNewConstMetric(sessionsMetric, prometheus.GaugeValue, c.sumCounters(func(w *worker) *atomic.Int64 { return &w.sessionCount }))
 	metrics <- prometheus.MustNewConstMetric(dialsMetric, prometheus.CounterValue, c.sumCounters(func(w *worker) *atomic.Int64 { return &w.dialCount }))
+	metrics <- prometheus.MustNewConstMetric(resendsMetric, prometheus.CounterValue, c.sumCounters(func(w *worker) *atomic.Int64 { return &w.resendCount }))
 	for outcome := range OutcomeCount {
 		count := c.sumCounters(func(w *worker) *atomic.Int64 { return &w.outcomeCounts[outcome] })
 		metrics <- prometheus.MustNewConstMetric(streamsMetric, prometheus.CounterValue, count, outcome.String())

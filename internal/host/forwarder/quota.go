@@ -40,7 +40,7 @@ func (e *exchange) acquireQuota() bool {
 }
 
 // sampleSocketMemory charges the request bytes that the app has not received, and
-// the response bytes that the host has not forwarded.
+// the response bytes that the host has not forwarded, in either socket.
 func (e *exchange) sampleSocketMemory() {
 	if !e.charge.hasDescriptor || e.connection == nil || e.connection.isClosed {
 		return
@@ -48,7 +48,10 @@ func (e *exchange) sampleSocketMemory() {
 	socket := e.connection.conn.FD()
 	sendBytes, _ := unix.IoctlGetUint32(socket, unix.SIOCOUTQ) // a broken connection has no queues
 	receiveBytes, _ := unix.IoctlGetUint32(socket, unix.SIOCINQ)
-	e.chargeSocketMemory(int32(sendBytes+receiveBytes) + int32(e.connection.conn.CountRetainedMemory()))
+	if receiveBytes > 0 { // Otherwise the app's socket has been able to send everything.
+		receiveBytes += uint32(e.endpoint.instance.CountUnsentBytes(e.connection.localAddress))
+	}
+	e.chargeSocketMemory(int32(sendBytes + receiveBytes))
 }
 
 func (e *exchange) chargeSocketMemory(size int32) {

@@ -5,151 +5,190 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"sync/atomic"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/net/netutil"
 
-	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/test/harness/knownbug"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
-func TestConnectionIsReusedOnlyIfTheAppCannotCloseItUnread(t *testing.T) {
-	for name, model := range map[string]driver.ServerModel{
-		"unknown model": driver.ServerUnknown, "event loop": driver.ServerEventLoop,
-		"worker pool": driver.ServerWorkerPool, "preemptive": driver.ServerPreemptive,
-	} {
-		t.Run(name, func(t *testing.T) {
-			const requestCount = 200
-			f := newFixture(t, ProtocolHTTP1)
-			f.setServerModel(model)
-			f.serveRaw(respondWith("HTTP/1.1 200 OK\r\nKeep-Alive: timeout=72\r\nContent-Length: 2\r\n\r\nok", true))
-			for range requestCount {
-				f.performCall(getHead).requireComplete(t, "ok")
-			}
-			require.Equal(t, model == driver.ServerPreemptive, f.instance.connectCount.Load() < requestCount)
-		})
-	}
+const closingHead = "HTTP/1.1 200 OK\r\nConnection: close\r\n"
+
+var headMethodHead = session.RequestHead{Text: []byte("HEAD / HTTP/1.1\r\nHost: app\r\n\r\n"), IsHeadMethod: true}
+
+// disableStarvationCheck keeps a stall of the machine from closing idle connections.
+func (f *fixture) disableStarvationCheck() {
+	f.instance.isBusy.Store(true)
+	f.grant.Endpoint.maxKeptCount.Store(maxKeptConnections)
 }
 
-func TestAppThatServesOneConnectionAtATimeAnswersEveryRequest(t *testing.T) {
-	const requestCount, requestsPerClient = 200, 50
-	f := newFixture(t, ProtocolHTTP1)
-	f.setServerModel(driver.ServerEventLoop)
-	go f.acceptConnections(func(conn net.Conn) { serveRawConnection(conn, respondWith(okResponse, true)) })
-	for index := range uint64(requestCount) {
-		f.clientConnectionID = index/requestsPerClient + 1
-		f.performCall(getHead).requireComplete(t, "ok")
-	}
-}
-
-// servePeerAddress answers with a name for the app connection, which may be reused at any idle time.
+// servePeerAddress answers with a name for the app connection.
 func (f *fixture) servePeerAddress() {
-	f.grant.Endpoint.reuse.RecordSurvival(time.Hour)
-	f.grant.Endpoint.provenCapacity.Store(maxIdleConnections) // A slow response evicts nothing.
+	f.disableStarvationCheck()
 	f.serveHTTP(func(writer http.ResponseWriter, request *http.Request) {
 		_, _ = io.Copy(io.Discard, request.Body)
 		_, _ = io.WriteString(writer, request.RemoteAddr)
 	})
 }
 
-func TestClientsShareNoAppConnection(t *testing.T) {
+func (f *fixture) waitForOpenCount(expected int32) {
+	f.t.Helper()
+	require.Eventually(f.t, func() bool { return f.grant.Endpoint.openCount.Load() == expected }, testTimeout, time.Millisecond)
+}
+
+func TestEachClientKeepsAnAppConnectionOfItsOwn(t *testing.T) {
 	runForEachProtocol(t, func(t *testing.T, f *fixture) {
-		const clientCount = 2
+		// A client whose first connection has been evicted keeps its second.
+		const clientCount, roundCount = 3 * maxProbationaryConnections, 6
 		f.servePeerAddress()
 		owners := map[string]uint64{}
-		for index := range uint64(4 * clientCount) {
+		for index := range uint64(roundCount * clientCount) {
 			f.clientConnectionID = index%clientCount + 1
+			previousCount := f.instance.connectCount.Load()
 			address := string(f.performCall(getHead).body)
-			if index < clientCount {
-				require.NotContains(t, owners, address)
+			if f.instance.connectCount.Load() > previousCount {
 				owners[address] = f.clientConnectionID
 			}
 			require.Equal(t, f.clientConnectionID, owners[address])
 		}
+		require.LessOrEqual(t, int(f.instance.connectCount.Load()), 2*clientCount)
 	})
 }
 
-func TestRequestsOfAPoolingProxyShareNoAppConnection(t *testing.T) {
-	runForEachProtocol(t, func(t *testing.T, f *fixture) {
-		f.servePeerAddress()
-		f.clientConnectionID = 0
-		f.performCall(getHead)
-		f.performCall(getHead)
-		require.EqualValues(t, 2, f.instance.connectCount.Load())
-	})
+func TestEachRequestGetsANewConnection(t *testing.T) {
+	for name, configure := range map[string]func(*fixture, *worker){
+		"pooling proxy":    func(f *fixture, _ *worker) { f.clientConnectionID = 0 },
+		"per-request":      func(f *fixture, _ *worker) { f.grant.Endpoint.config.IsPerRequest = true },
+		"failed self-test": func(_ *fixture, w *worker) { w.hasReadProof = false },
+		"no watch":         func(f *fixture, _ *worker) { f.instance.hidesSockets.Store(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runForEachProtocol(t, func(t *testing.T, f *fixture) {
+				for _, worker := range f.server.workers {
+					worker.loop.Call(func() { configure(f, worker) })
+				}
+				f.servePeerAddress()
+				for range 3 {
+					require.NotEmpty(t, f.performCall(getHead).body)
+				}
+				require.EqualValues(t, 3, f.instance.connectCount.Load())
+			})
+		})
+	}
 }
 
 func TestIdleConnectionsOfDepartedClientsAreBounded(t *testing.T) {
 	runForEachProtocol(t, func(t *testing.T, f *fixture) {
+		const clientCount = 2 * maxProbationaryConnections
 		f.servePeerAddress()
-		for range 2 * maxPoolSize {
+		for range clientCount {
 			f.clientConnectionID++
 			f.performCall(getHead)
 		}
-		require.EqualValues(t, 2, f.grant.Endpoint.openCount.Load(), "one more than the concurrent requests")
-		require.EqualValues(t, 2*maxPoolSize, f.instance.connectCount.Load(), "a full pool must not give a client another's connection")
+		require.EqualValues(t, maxProbationaryConnections, f.grant.Endpoint.openCount.Load())
+		require.EqualValues(t, clientCount, f.instance.connectCount.Load(), "a full pool must not give a client another's connection")
 	})
 }
 
-func TestIdleConnectionsAreBoundedOverAllLoops(t *testing.T) {
+func TestKeptConnectionsAreBoundedOverAllLoopsAndEndWithTheInstance(t *testing.T) {
 	f := newFixture(t, ProtocolHTTP1)
 	f.servePeerAddress()
-	for loopIndex := range f.server.workers {
-		if loopIndex > 0 {
-			f.dialSession()
-		}
-		for range 4 {
+	for range f.server.workers {
+		for range maxKeptPerInstance {
 			f.clientConnectionID++
-			f.performCall(getHead)
-			f.waitForLeaseCount(0)
+			require.Equal(t, f.performCall(getHead).body, f.performCall(getHead).body)
 		}
-	}
-	f.publishGrant()
-	openCount := int(f.grant.Endpoint.openCount.Load())
-	require.LessOrEqual(t, openCount, len(f.server.workers)+1)
-	var violation error
-	if openCount > 2 {
-		violation = fmt.Errorf("%d connections are open after sequential requests", openCount)
-	}
-	knownbug.Expect(t, "each event loop keeps an idle connection", violation)
-}
-
-func TestLoopsShareTheirBoundAfterARefusedConnection(t *testing.T) {
-	f := newFixture(t, ProtocolHTTP1)
-	f.grant.Endpoint.reuse.RecordSurvival(time.Hour)
-	f.grant.Endpoint.provenCapacity.Store(maxIdleConnections) // A slow response evicts nothing.
-	var requestCount atomic.Int32
-	f.serveRaw(func(conn net.Conn, _ int) bool {
-		return requestCount.Add(1) != 2 && respondWith(okResponse, true)(conn, 0)
-	})
-	callFromNewClient := func() result {
-		f.clientConnectionID++
+		f.waitForOpenCount(maxKeptPerInstance)
 		f.dialSession()
-		defer f.publishGrant() // Each loop runs the closes that were posted to it.
-		return f.performCall(getHead)
 	}
-	f.performCall(getHead).requireComplete(t, "ok")
-	require.NotZero(t, callFromNewClient().resetCode)
-	for range 4 {
-		callFromNewClient().requireComplete(t, "ok")
-		require.LessOrEqual(t, f.grant.Endpoint.openCount.Load(), int32(1))
+	f.grant.Endpoint.Close()
+	f.waitForOpenCount(0)
+}
+
+func TestIdleConnectionExpires(t *testing.T) {
+	f := newFixture(t, ProtocolHTTP1)
+	f.servePeerAddress()
+	f.performCall(getHead)
+	for _, worker := range f.server.workers {
+		worker.loop.Call(func() {
+			for _, idle := range worker.getPool(f.grant.Endpoint).connections {
+				require.True(t, idle.timer.IsActive())
+				idle.OnTimer()
+			}
+		})
+	}
+	f.waitForOpenCount(0)
+}
+
+func TestConnectionStaysOpenAfterACompleteResponse(t *testing.T) {
+	for name, test := range map[string]struct {
+		head             session.RequestHead
+		output           string
+		isOpen, isReused bool
+	}{
+		"sized":             {getHead, "HTTP/1.1 200 OK\r\nContent-Length: 1000000\r\n\r\n" + strings.Repeat("a", 1e6), true, true},
+		"chunked":           {getHead, "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n", true, true},
+		"204":               {getHead, "HTTP/1.1 204 No Content\r\n\r\n", true, true},
+		"304":               {getHead, "HTTP/1.1 304 Not Modified\r\n\r\n", true, true},
+		"500":               {getHead, "HTTP/1.1 500 Error\r\nContent-Length: 0\r\n\r\n", true, false},
+		"Connection: close": {getHead, closingHead + "Content-Length: 0\r\n\r\n", true, false},
+		"HEAD":              {headMethodHead, "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n", true, false},
+		"stray body":        {headMethodHead, okResponse, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, accepted := newFixture(t, ProtocolHTTP1), make(chan net.Conn, 2)
+			f.serveRaw(func(conn net.Conn, _ int) bool {
+				accepted <- conn
+				return respondWith(test.output, true)(conn, 0)
+			})
+			f.performCall(test.head)
+			f.requireOutcome(OutcomeCompleted)
+			require.Equal(t, test.isOpen, f.grant.Endpoint.openCount.Load() == 1)
+			f.performCall(test.head)
+			first, second := <-accepted, <-accepted
+			require.Equal(t, test.isReused, first == second)
+			_, _ = first.Close(), second.Close()
+			f.waitForOpenCount(0)
+		})
 	}
 }
 
-func TestIdleConnectionsOfOtherClientsDoNotBlockAnAppWithAConnectionLimit(t *testing.T) {
-	runForEachProtocol(t, func(t *testing.T, f *fixture) {
-		f.instance.listener = netutil.LimitListener(f.instance.listener, 4)
-		f.publishGrant()
-		f.grant.Endpoint.reuse.RecordSurvival(time.Hour)
-		f.serveHTTP(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "ok") })
-		for range 20 {
-			f.clientConnectionID++
-			f.performCall(getHead).requireComplete(t, "ok")
-		}
-	})
+func TestHostAddsNoConnectionField(t *testing.T) {
+	f := newFixture(t, ProtocolHTTP1)
+	f.serveHTTP(func(writer http.ResponseWriter, request *http.Request) { _, _ = fmt.Fprint(writer, request.Close) })
+	f.performCall(getHead).requireComplete(t, "false")
+}
+
+func TestEveryHandlerKeepsItsConnectionAfterItsLastByte(t *testing.T) {
+	for name, clientConnectionID := range map[string]uint64{"client": 1, "pooling proxy": 0} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, ProtocolHTTP1)
+			f.clientConnectionID = clientConnectionID
+			f.serveHTTP(func(writer http.ResponseWriter, request *http.Request) {
+				_, _ = io.Copy(io.Discard, request.Body)
+				writer.Header().Set("Content-Length", "2")
+				_, _ = io.WriteString(writer, "ok")
+				_ = http.NewResponseController(writer).Flush()
+				<-request.Context().Done()
+			})
+			upload := f.startCall("app", chunkedHead)
+			upload.endBody("")
+			upload.waitForEnd().requireComplete(t, "ok")
+			f.waitForLeaseCount(0)
+			require.EqualValues(t, 1, f.grant.Endpoint.openCount.Load())
+		})
+	}
+}
+
+func TestConnectionStaysOpenAfterAnAnsweredUpload(t *testing.T) {
+	f := newFixture(t, ProtocolHTTP1)
+	conn, _ := f.answerBeforeReading(t, 1)
+	_, err := io.ReadFull(conn, make([]byte, len("1\r\na\r\n0\r\n\r\n")))
+	require.NoError(t, err)
+	f.requireOutcome(OutcomeCompleted)
+	require.EqualValues(t, 1, f.grant.Endpoint.openCount.Load())
 }
 
 func TestH2CConnectionIsNotReusedAfterRequestTrailers(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/driver/sockdiag"
 	"cirrus.example/cirrus/internal/host/telemetry"
 	"cirrus.example/cirrus/internal/transport/reactor"
 	"cirrus.example/cirrus/internal/transport/session"
@@ -53,7 +54,6 @@ type Server struct {
 	cancel        context.CancelFunc
 	incarnation   atomic.Uint64
 	lastSessionID atomic.Uint64
-	idleCount     atomic.Int32
 	isDraining    atomic.Bool
 	closeOnce     sync.Once
 }
@@ -67,9 +67,12 @@ func New(config Config) (*Server, error) {
 	}
 	server := &Server{config: config, group: group}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
-	lingeringQuota := quota.NewPool(maxLingeringConnections)
+	keptQuota, proofError := quota.NewPool(maxKeptConnections), sockdiag.VerifyProof()
+	if proofError != nil {
+		config.Logger.Warn("the kernel cannot prove that a request is unread, so each request gets a new app connection", "error", proofError)
+	}
 	for _, loop := range group.Loops() {
-		server.workers = append(server.workers, newWorker(loop, config, &server.idleCount, lingeringQuota))
+		server.workers = append(server.workers, newWorker(loop, config, keptQuota, proofError == nil))
 	}
 	if config.Registerer != nil {
 		if err := config.Registerer.Register(collector(server.workers)); err != nil {

@@ -23,15 +23,15 @@ type worker struct {
 	logger   *slog.Logger
 	timeouts session.Timeouts
 
-	handlerLingerTimeout time.Duration
+	hasReadProof         bool // the kernel has passed sockdiag.VerifyProof
 	h2cCoalescingTimeout time.Duration
 
 	sessions       map[*routerSession]struct{}
 	isClosing      bool
 	sessionsClosed chan struct{} // closed when isClosing holds and no session is left
 	pools          map[*Endpoint]*idlePool
-	idleCount      *atomic.Int32 // shared by all workers, since one loop may carry most of the load
-	lingeringQuota *quota.Pool   // shared too, and keyed by service
+	keptQuota      *quota.Pool // shared by all workers, and keyed by service
+	recentClients  recentClients
 	backlog        *backlog.Queue
 
 	// Every exchange on the loop reuses these within one callback.
@@ -41,6 +41,7 @@ type worker struct {
 
 	sessionCount  atomic.Int64
 	dialCount     atomic.Int64
+	resendCount   atomic.Int64
 	outcomeCounts [OutcomeCount]atomic.Int64
 }
 
@@ -54,7 +55,7 @@ type routerSession struct {
 	onQuiesced        func() // set by startQuiescing
 }
 
-func newWorker(loop *reactor.Loop, config Config, idleCount *atomic.Int32, lingeringQuota *quota.Pool) *worker {
+func newWorker(loop *reactor.Loop, config Config, keptQuota *quota.Pool, hasReadProof bool) *worker {
 	return &worker{
 		loop:     loop,
 		admitter: config.Admitter, quotas: config.Quotas,
@@ -64,12 +65,11 @@ func newWorker(loop *reactor.Loop, config Config, idleCount *atomic.Int32, linge
 		sessions:       map[*routerSession]struct{}{},
 		sessionsClosed: make(chan struct{}),
 		pools:          map[*Endpoint]*idlePool{},
-		idleCount:      idleCount,
-		lingeringQuota: lingeringQuota,
+		keptQuota:      keptQuota,
 		backlog:        backlog.NewQueue(loop),
 		scratch:        make([]byte, 0, 1024),
 
-		handlerLingerTimeout: handlerLingerTimeout,
+		hasReadProof:         hasReadProof,
 		h2cCoalescingTimeout: h2cCoalescingTimeout,
 	}
 }

@@ -19,7 +19,7 @@ func TestFirstResponseEndsTheWakeDespiteAStop(t *testing.T) {
 	cancel()
 	for range 100 { // A select chooses at random between the response and the stop.
 		process := &fakedriver.Instance{}
-		stopped := &instance{process: process, suspension: new(suspension.Instance), endpoint: forwarder.NewEndpoint(process, forwarder.ProtocolHTTP1)}
+		stopped := &instance{process: process, suspension: new(suspension.Instance), endpoint: forwarder.NewEndpoint(process, forwarder.EndpointConfig{})}
 		hasWakeEnded := false
 		stopped.wake.resumeBackground = func() { hasWakeEnded = true }
 		stopped.endpoint.RecordStatus(http.StatusOK)

@@ -10,6 +10,7 @@ import (
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/host/catalog"
 	"cirrus.example/cirrus/internal/host/forwarder"
 	"cirrus.example/cirrus/internal/host/logs"
 	"cirrus.example/cirrus/internal/host/provision"
@@ -86,11 +87,7 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 		defer i.files.Release()
 		return s.recordSnapshotResult(i, err)
 	}
-	protocol := forwarder.ProtocolHTTP1
-	if settings.Protocol == clusterv1.AppProtocol_APP_PROTOCOL_H2C {
-		protocol = forwarder.ProtocolH2C
-	}
-	i.endpoint = forwarder.NewEndpoint(i.process, protocol)
+	i.endpoint = forwarder.NewEndpoint(i.process, s.buildEndpointConfig(i, settings))
 	i.endpoint.SetSource(i.getSource())
 	i.endpoint.HidePath(settings.AfterRestorePath)
 	if err = s.recordSnapshotResult(i, s.completeRestore(ctx, i)); err != nil {
@@ -107,6 +104,20 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 		s.endProcess(i, gracePeriod)
 	}
 	return err
+}
+
+func (s *Shell) buildEndpointConfig(i *instance, settings catalog.Settings) forwarder.EndpointConfig {
+	config := forwarder.EndpointConfig{
+		IsPerRequest: settings.ConnectsPerRequest, ShutdownTimeout: i.shutdownTimeout, History: &i.files.Snapshot.KeepAlive,
+		OnReuseDisabled: func() {
+			s.config.Logs.AppendMessage(i.serviceIdentity, i.revision, fmt.Sprintf(
+				"instance %s closed a reused connection during a request, so this host now opens a new connection for each request", i.name))
+		},
+	}
+	if settings.Protocol == clusterv1.AppProtocol_APP_PROTOCOL_H2C {
+		config.Protocol = forwarder.ProtocolH2C
+	}
+	return config
 }
 
 // waitForWakeSlot follows a start delay. It also returns when ctx ends.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/host/forwarder/keepalive"
 	"cirrus.example/cirrus/internal/util/fileversion"
 )
 
@@ -33,6 +34,8 @@ type entry struct {
 	Snapshot driver.Snapshot
 	// HasLastRestoreFailed and HasOverlappedRestore are maintained by the users of the handles.
 	HasLastRestoreFailed, HasOverlappedRestore atomic.Bool
+	// KeepAlive is maintained by them too.
+	KeepAlive keepalive.History
 
 	// Guarded by Store.mutex.
 	referenceCount   int32

@@ -71,6 +71,11 @@ var Options = []Option{
 		set: func(r *request, text string) error { return ParseCores(text, &r.Settings.CpuMillicores) }},
 	{Flag: "protocol", Usage: "`protocol` that the app speaks: http1, or h2c for gRPC (default http1)",
 		set: func(r *request, text string) error { r.Settings.Protocol = new(strings.ToLower(text)); return nil }},
+	{Flag: "app-connections", Usage: "`mode` of the connections to the app: per-client keeps one for each client connection, per-request opens one for each request (default per-client)",
+		set: func(r *request, text string) error {
+			r.Settings.AppConnections = new(strings.ToLower(text))
+			return nil
+		}},
 	{Flag: "start-mode", Usage: "`mode` in which instances start: auto to boot and later resume the idle instance, boot to boot at every wake, or clone to copy one boot (default auto)",
 		set: func(r *request, text string) error { r.Settings.StartMode = new(strings.ToLower(text)); return nil }},
 	{Flag: "suspend", Usage: "`mode` for saving an idle instance with its connections: always, never, or auto unless start-mode is set or the app misbehaves after a sleep (default auto)",

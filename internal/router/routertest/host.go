@@ -2,6 +2,7 @@ package routertest
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"sync"
@@ -69,12 +70,6 @@ func (h *ScriptedHost) Exited() <-chan struct{} { return nil }
 // IsCrashing implements forwarder.Instance.
 func (h *ScriptedHost) IsCrashing() bool { return false }
 
-// DetectServerModel implements forwarder.Instance.
-func (*ScriptedHost) DetectServerModel() driver.ServerModel { return driver.ServerPreemptive }
-
-// HasEventLoop implements forwarder.Instance.
-func (*ScriptedHost) HasEventLoop() bool { return false }
-
 // ForksPerConnection implements forwarder.Instance.
 func (*ScriptedHost) ForksPerConnection() bool { return false }
 
@@ -86,8 +81,16 @@ func (*ScriptedHost) WatchForCrash(netip.AddrPort) driver.CrashWatch {
 	return fakedriver.CrashWatch(false)
 }
 
-// HasClosedConnection implements forwarder.Instance.
-func (*ScriptedHost) HasClosedConnection(netip.AddrPort) bool { return false }
+// IsBusy implements forwarder.Instance.
+func (*ScriptedHost) IsBusy() bool { return false }
+
+// CountUnsentBytes implements forwarder.Instance.
+func (*ScriptedHost) CountUnsentBytes(netip.AddrPort) int { return 0 }
+
+// WatchReads implements forwarder.Instance.
+func (*ScriptedHost) WatchReads(netip.AddrPort) (driver.ReadWatch, error) {
+	return nil, errors.ErrUnsupported
+}
 
 // CountUnreadBytes implements forwarder.Instance.
 func (*ScriptedHost) CountUnreadBytes(netip.AddrPort) (int, error) { return 0, nil }
@@ -153,7 +156,7 @@ func startHost(t testing.TB, identity *pki.Identity, appPort int) *ScriptedHost 
 	host := &ScriptedHost{appPort: appPort, Record: &clusterv1.NodeRecord{
 		Name: identity.Name, Role: clusterv1.NodeRole_NODE_ROLE_HOST, State: clusterv1.NodeState_NODE_STATE_ACTIVE, SessionAddress: listener.Addr().String(),
 	}}
-	host.endpoint = forwarder.NewEndpoint(host, forwarder.ProtocolHTTP1)
+	host.endpoint = forwarder.NewEndpoint(host, forwarder.EndpointConfig{IsPerRequest: true})
 	server, err := forwarder.New(forwarder.Config{TLS: identity.ServerTLS(pki.RoleRouter), Hello: session.Hello{Name: identity.Name}, Admitter: host, LoopCount: 1})
 	require.NoError(t, err)
 	go func() { _ = server.Serve(listener) }()

@@ -16,23 +16,6 @@ func (c *Conn) ResumeRead() {
 	}
 }
 
-// IsReadPaused reports whether PauseRead is in effect.
-func (c *Conn) IsReadPaused() bool { return c.has(flagPaused) }
-
-// ReadAhead appends at most ReadSize bytes of the socket's input to the retained input.
-// It does nothing unless reading is paused and the connection has no TLS.
-func (c *Conn) ReadAhead() (hasRead bool) {
-	if !c.IsReadPaused() || c.IsClosed() || c.tls != nil {
-		return false
-	}
-	data, _ := c.readSocket() // The first read after the retained input finds the end again.
-	c.input.Append(data)
-	return len(data) > 0
-}
-
-// CountRetainedMemory returns the size of the memory that holds the retained input.
-func (c *Conn) CountRetainedMemory() int { return c.input.Cap() }
-
 // DeferErrorUntilRead makes a socket error wait, while reading is paused, until
 // the input that precedes it has been presented. By default it is reported at once.
 func (c *Conn) DeferErrorUntilRead() { c.flags |= flagDefersError }
