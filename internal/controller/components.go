@@ -54,6 +54,7 @@ func (c *controller) newComponents(ctx context.Context, s *store.Store) (_ *publ
 	deployer := deploy.New(deploy.Config{
 		Store: s, Catalog: services, Repository: artifacts, Hosts: hosts, Usage: ledger,
 		DataKey: c.credentials.DataKey, HashKey: c.credentials.HashKey, Metrics: c.metrics,
+		ListOutdatedControllers: c.member.ListOutdatedMembers,
 	})
 	announcer := &relocation.Announcer{Store: s, Identity: c.config.Identity, ListControllers: c.member.ListAddresses}
 	return &publicapi.Server{

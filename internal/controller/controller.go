@@ -27,6 +27,7 @@ import (
 	"cirrus.example/cirrus/internal/controller/quorum"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/model/naming"
+	"cirrus.example/cirrus/internal/util/version"
 )
 
 const (
@@ -224,8 +225,9 @@ func (c *controller) waitForCluster(ctx context.Context, s *store.Store) error {
 	cluster := s.Cluster.Get(store.SingletonKey)
 	initialShardCount := naming.GetShardLayout(cluster).InitialCount
 	switch {
-	case cluster.FormatVersion != store.FormatVersion:
-		return fmt.Errorf("the store has format version %d; this build reads version %d", cluster.FormatVersion, store.FormatVersion)
+	case cluster.FormatVersion < store.InitialFormatVersion || cluster.FormatVersion > version.StoreFormat:
+		return fmt.Errorf("the store has format version %d; this build reads versions %d to %d",
+			cluster.FormatVersion, store.InitialFormatVersion, version.StoreFormat)
 	case cmp.Or(c.config.Domain, cluster.Domain) != cluster.Domain:
 		return fmt.Errorf("--domain %q differs from %q, with which the cluster was created", c.config.Domain, cluster.Domain)
 	case cmp.Or(c.config.ShardCount, initialShardCount) != initialShardCount:

@@ -72,6 +72,8 @@ type Identity struct {
 	ClientAddress    string
 	TLSClientAddress string
 	Version          string
+	// StoreFormatVersion is the process's version.StoreFormat.
+	StoreFormatVersion uint32
 }
 
 // Record is the stored state of one node.

@@ -67,7 +67,9 @@ func DecideRenewal(request RenewRequest, record Record, witnesses WitnessSet) (r
 	case !isRegistered || record.State.IsFenced():
 		return reply, buildRegistration(request, record)
 	case record.State == Suspect || request.Phase > record.Phase || request.Problem != record.Problem || request.LacksSnapshots != record.LacksSnapshots,
-		request.LacksDiskSpace != record.LacksDiskSpace, record.DeclaredGone:
+		request.LacksDiskSpace != record.LacksDiskSpace, record.DeclaredGone,
+		request.StoreFormatVersion != record.StoreFormatVersion: // A controller of an earlier release omits it.
+		record.StoreFormatVersion = request.StoreFormatVersion
 		record.Phase, record.Problem = max(record.Phase, request.Phase), request.Problem
 		record.LacksSnapshots, record.LacksDiskSpace, record.DeclaredGone = request.LacksSnapshots, request.LacksDiskSpace, false
 		return reply, new(record.withState(Active))

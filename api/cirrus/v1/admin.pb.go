@@ -1531,7 +1531,7 @@ var File_cirrus_v1_admin_proto protoreflect.FileDescriptor
 
 const file_cirrus_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15cirrus/v1/admin.proto\x12\tcirrus.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"T\n" +
+	"\x15cirrus/v1/admin.proto\x12\tcirrus.v1\x1a\x16cirrus/v1/images.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"T\n" +
 	"\vJoinRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x1d\n" +
@@ -1638,7 +1638,7 @@ const file_cirrus_v1_admin_proto_rawDesc = "" +
 	"\x06tokens\x18\x01 \x03(\v2\x10.cirrus.v1.TokenR\x06tokens\"$\n" +
 	"\x12RevokeTokenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x15\n" +
-	"\x13RevokeTokenResponse2\x8e\x06\n" +
+	"\x13RevokeTokenResponse2\x90\a\n" +
 	"\fAdminService\x12K\n" +
 	"\tListNodes\x12\x1b.cirrus.v1.ListNodesRequest\x1a\x1c.cirrus.v1.ListNodesResponse\"\x03\x90\x02\x01\x12F\n" +
 	"\tDrainNode\x12\x1b.cirrus.v1.DrainNodeRequest\x1a\x1c.cirrus.v1.DrainNodeResponse\x12I\n" +
@@ -1651,7 +1651,10 @@ const file_cirrus_v1_admin_proto_rawDesc = "" +
 	"\vCreateToken\x12\x1d.cirrus.v1.CreateTokenRequest\x1a\x1e.cirrus.v1.CreateTokenResponse\x12N\n" +
 	"\n" +
 	"ListTokens\x12\x1c.cirrus.v1.ListTokensRequest\x1a\x1d.cirrus.v1.ListTokensResponse\"\x03\x90\x02\x01\x12L\n" +
-	"\vRevokeToken\x12\x1d.cirrus.v1.RevokeTokenRequest\x1a\x1e.cirrus.v1.RevokeTokenResponse\x12H\n" +
+	"\vRevokeToken\x12\x1d.cirrus.v1.RevokeTokenRequest\x1a\x1e.cirrus.v1.RevokeTokenResponse\x125\n" +
+	"\aSetBase\x12\x19.cirrus.v1.SetBaseRequest\x1a\x0f.cirrus.v1.Base\x12I\n" +
+	"\n" +
+	"DeleteBase\x12\x1c.cirrus.v1.DeleteBaseRequest\x1a\x1d.cirrus.v1.DeleteBaseResponse\x12H\n" +
 	"\fCreateBackup\x12\x1e.cirrus.v1.CreateBackupRequest\x1a\x16.cirrus.v1.BackupChunk0\x012F\n" +
 	"\vJoinService\x127\n" +
 	"\x04Join\x12\x16.cirrus.v1.JoinRequest\x1a\x17.cirrus.v1.JoinResponseB.Z,cirrus.example/cirrus/api/cirrus/v1;cirrusv1b\x06proto3"
@@ -1698,6 +1701,10 @@ var file_cirrus_v1_admin_proto_goTypes = []any{
 	(*RevokeTokenResponse)(nil),   // 25: cirrus.v1.RevokeTokenResponse
 	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
 	(*durationpb.Duration)(nil),   // 27: google.protobuf.Duration
+	(*SetBaseRequest)(nil),        // 28: cirrus.v1.SetBaseRequest
+	(*DeleteBaseRequest)(nil),     // 29: cirrus.v1.DeleteBaseRequest
+	(*Base)(nil),                  // 30: cirrus.v1.Base
+	(*DeleteBaseResponse)(nil),    // 31: cirrus.v1.DeleteBaseResponse
 }
 var file_cirrus_v1_admin_proto_depIdxs = []int32{
 	4,  // 0: cirrus.v1.ListNodesResponse.nodes:type_name -> cirrus.v1.Node
@@ -1720,21 +1727,25 @@ var file_cirrus_v1_admin_proto_depIdxs = []int32{
 	20, // 17: cirrus.v1.AdminService.CreateToken:input_type -> cirrus.v1.CreateTokenRequest
 	22, // 18: cirrus.v1.AdminService.ListTokens:input_type -> cirrus.v1.ListTokensRequest
 	24, // 19: cirrus.v1.AdminService.RevokeToken:input_type -> cirrus.v1.RevokeTokenRequest
-	2,  // 20: cirrus.v1.AdminService.CreateBackup:input_type -> cirrus.v1.CreateBackupRequest
-	0,  // 21: cirrus.v1.JoinService.Join:input_type -> cirrus.v1.JoinRequest
-	6,  // 22: cirrus.v1.AdminService.ListNodes:output_type -> cirrus.v1.ListNodesResponse
-	8,  // 23: cirrus.v1.AdminService.DrainNode:output_type -> cirrus.v1.DrainNodeResponse
-	10, // 24: cirrus.v1.AdminService.RemoveNode:output_type -> cirrus.v1.RemoveNodeResponse
-	12, // 25: cirrus.v1.AdminService.SetProject:output_type -> cirrus.v1.Project
-	16, // 26: cirrus.v1.AdminService.ListProjects:output_type -> cirrus.v1.ListProjectsResponse
-	18, // 27: cirrus.v1.AdminService.DeleteProject:output_type -> cirrus.v1.DeleteProjectResponse
-	21, // 28: cirrus.v1.AdminService.CreateToken:output_type -> cirrus.v1.CreateTokenResponse
-	23, // 29: cirrus.v1.AdminService.ListTokens:output_type -> cirrus.v1.ListTokensResponse
-	25, // 30: cirrus.v1.AdminService.RevokeToken:output_type -> cirrus.v1.RevokeTokenResponse
-	3,  // 31: cirrus.v1.AdminService.CreateBackup:output_type -> cirrus.v1.BackupChunk
-	1,  // 32: cirrus.v1.JoinService.Join:output_type -> cirrus.v1.JoinResponse
-	22, // [22:33] is the sub-list for method output_type
-	11, // [11:22] is the sub-list for method input_type
+	28, // 20: cirrus.v1.AdminService.SetBase:input_type -> cirrus.v1.SetBaseRequest
+	29, // 21: cirrus.v1.AdminService.DeleteBase:input_type -> cirrus.v1.DeleteBaseRequest
+	2,  // 22: cirrus.v1.AdminService.CreateBackup:input_type -> cirrus.v1.CreateBackupRequest
+	0,  // 23: cirrus.v1.JoinService.Join:input_type -> cirrus.v1.JoinRequest
+	6,  // 24: cirrus.v1.AdminService.ListNodes:output_type -> cirrus.v1.ListNodesResponse
+	8,  // 25: cirrus.v1.AdminService.DrainNode:output_type -> cirrus.v1.DrainNodeResponse
+	10, // 26: cirrus.v1.AdminService.RemoveNode:output_type -> cirrus.v1.RemoveNodeResponse
+	12, // 27: cirrus.v1.AdminService.SetProject:output_type -> cirrus.v1.Project
+	16, // 28: cirrus.v1.AdminService.ListProjects:output_type -> cirrus.v1.ListProjectsResponse
+	18, // 29: cirrus.v1.AdminService.DeleteProject:output_type -> cirrus.v1.DeleteProjectResponse
+	21, // 30: cirrus.v1.AdminService.CreateToken:output_type -> cirrus.v1.CreateTokenResponse
+	23, // 31: cirrus.v1.AdminService.ListTokens:output_type -> cirrus.v1.ListTokensResponse
+	25, // 32: cirrus.v1.AdminService.RevokeToken:output_type -> cirrus.v1.RevokeTokenResponse
+	30, // 33: cirrus.v1.AdminService.SetBase:output_type -> cirrus.v1.Base
+	31, // 34: cirrus.v1.AdminService.DeleteBase:output_type -> cirrus.v1.DeleteBaseResponse
+	3,  // 35: cirrus.v1.AdminService.CreateBackup:output_type -> cirrus.v1.BackupChunk
+	1,  // 36: cirrus.v1.JoinService.Join:output_type -> cirrus.v1.JoinResponse
+	24, // [24:37] is the sub-list for method output_type
+	11, // [11:24] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name
@@ -1745,6 +1756,7 @@ func file_cirrus_v1_admin_proto_init() {
 	if File_cirrus_v1_admin_proto != nil {
 		return
 	}
+	file_cirrus_v1_images_proto_init()
 	file_cirrus_v1_admin_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -342,6 +342,8 @@ type Settings struct {
 	BootTimeout    *durationpb.Duration `protobuf:"bytes,11,opt,name=boot_timeout,json=bootTimeout,proto3" json:"boot_timeout,omitempty"`
 	// CPU limit per instance; 1000 is one core.
 	CpuMillicores *int32 `protobuf:"varint,12,opt,name=cpu_millicores,json=cpuMillicores,proto3,oneof" json:"cpu_millicores,omitempty"`
+	// The port on which the app listens, and the value of $PORT. 0: an image's only exposed port, or else 8080.
+	Port *int32 `protobuf:"varint,60,opt,name=port,proto3,oneof" json:"port,omitempty"`
 	// Time between SIGTERM and SIGKILL when an instance is stopped.
 	ShutdownTimeout *durationpb.Duration `protobuf:"bytes,40,opt,name=shutdown_timeout,json=shutdownTimeout,proto3" json:"shutdown_timeout,omitempty"`
 	// "clone" restores every instance from one snapshot, and "boot" runs the command
@@ -474,6 +476,13 @@ func (x *Settings) GetBootTimeout() *durationpb.Duration {
 func (x *Settings) GetCpuMillicores() int32 {
 	if x != nil && x.CpuMillicores != nil {
 		return *x.CpuMillicores
+	}
+	return 0
+}
+
+func (x *Settings) GetPort() int32 {
+	if x != nil && x.Port != nil {
+		return *x.Port
 	}
 	return 0
 }
@@ -612,9 +621,13 @@ type DeployRequest struct {
 	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
 	// Empty keeps the earlier artifact, which changes settings without an upload.
 	ArtifactDigest string `protobuf:"bytes,3,opt,name=artifact_digest,json=artifactDigest,proto3" json:"artifact_digest,omitempty"`
-	// Empty keeps the earlier command.
-	Command  []string  `protobuf:"bytes,4,rep,name=command,proto3" json:"command,omitempty"`
-	Settings *Settings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Set if artifact_digest names an image: the reference from which the client read it. No node contacts a registry.
+	Image string `protobuf:"bytes,60,opt,name=image,proto3" json:"image,omitempty"`
+	// Empty keeps the earlier command, unless an image replaces a directory. In an image, it replaces CMD.
+	Command []string `protobuf:"bytes,4,rep,name=command,proto3" json:"command,omitempty"`
+	// Remove the earlier command, so that the image's CMD applies.
+	ResetCommand bool      `protobuf:"varint,61,opt,name=reset_command,json=resetCommand,proto3" json:"reset_command,omitempty"`
+	Settings     *Settings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Environment variables to add or replace.
 	Env map[string]string `protobuf:"bytes,6,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Environment variables that are encrypted at rest and never returned.
@@ -686,11 +699,25 @@ func (x *DeployRequest) GetArtifactDigest() string {
 	return ""
 }
 
+func (x *DeployRequest) GetImage() string {
+	if x != nil {
+		return x.Image
+	}
+	return ""
+}
+
 func (x *DeployRequest) GetCommand() []string {
 	if x != nil {
 		return x.Command
 	}
 	return nil
+}
+
+func (x *DeployRequest) GetResetCommand() bool {
+	if x != nil {
+		return x.ResetCommand
+	}
+	return false
 }
 
 func (x *DeployRequest) GetSettings() *Settings {
@@ -2058,11 +2085,13 @@ type Revision struct {
 	Revision       string                 `protobuf:"bytes,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	CreateTime     *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
 	ArtifactDigest string                 `protobuf:"bytes,3,opt,name=artifact_digest,json=artifactDigest,proto3" json:"artifact_digest,omitempty"`
-	Command        []string               `protobuf:"bytes,4,rep,name=command,proto3" json:"command,omitempty"`
-	Settings       *Settings              `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
-	Env            map[string]string      `protobuf:"bytes,6,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	SecretNames    []string               `protobuf:"bytes,7,rep,name=secret_names,json=secretNames,proto3" json:"secret_names,omitempty"`
-	TrafficPercent int32                  `protobuf:"varint,8,opt,name=traffic_percent,json=trafficPercent,proto3" json:"traffic_percent,omitempty"`
+	// Empty for a directory on the host's system files.
+	Image          string            `protobuf:"bytes,60,opt,name=image,proto3" json:"image,omitempty"`
+	Command        []string          `protobuf:"bytes,4,rep,name=command,proto3" json:"command,omitempty"`
+	Settings       *Settings         `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
+	Env            map[string]string `protobuf:"bytes,6,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	SecretNames    []string          `protobuf:"bytes,7,rep,name=secret_names,json=secretNames,proto3" json:"secret_names,omitempty"`
+	TrafficPercent int32             `protobuf:"varint,8,opt,name=traffic_percent,json=trafficPercent,proto3" json:"traffic_percent,omitempty"`
 	// Empty unless the revision has traffic or its preview is enabled.
 	PreviewUrl string `protobuf:"bytes,9,opt,name=preview_url,json=previewUrl,proto3" json:"preview_url,omitempty"`
 	// How instances start: "clone" or "boot". Empty if it is not known yet.
@@ -2119,6 +2148,13 @@ func (x *Revision) GetCreateTime() *timestamppb.Timestamp {
 func (x *Revision) GetArtifactDigest() string {
 	if x != nil {
 		return x.ArtifactDigest
+	}
+	return ""
+}
+
+func (x *Revision) GetImage() string {
+	if x != nil {
+		return x.Image
 	}
 	return ""
 }
@@ -3378,7 +3414,7 @@ var File_cirrus_v1_cirrus_proto protoreflect.FileDescriptor
 
 const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\n" +
-	"\x16cirrus/v1/cirrus.proto\x12\tcirrus.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x14\n" +
+	"\x16cirrus/v1/cirrus.proto\x12\tcirrus.v1\x1a\x16cirrus/v1/images.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x14\n" +
 	"\x12GetIdentityRequest\"]\n" +
 	"\x13GetIdentityResponse\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x14\n" +
@@ -3393,7 +3429,7 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"\x14\n" +
-	"\x12UploadBlobResponse\"\x8f\b\n" +
+	"\x12UploadBlobResponse\"\xb1\b\n" +
 	"\bSettings\x12<\n" +
 	"\fidle_timeout\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\vidleTimeout\x12,\n" +
 	"\x0fmax_concurrency\x18\x02 \x01(\x05H\x00R\x0emaxConcurrency\x88\x01\x01\x126\n" +
@@ -3408,13 +3444,14 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	" \x01(\tH\x05R\bprotocol\x88\x01\x01\x12,\n" +
 	"\x0fapp_connections\x182 \x01(\tH\x06R\x0eappConnections\x88\x01\x01\x12<\n" +
 	"\fboot_timeout\x18\v \x01(\v2\x19.google.protobuf.DurationR\vbootTimeout\x12*\n" +
-	"\x0ecpu_millicores\x18\f \x01(\x05H\aR\rcpuMillicores\x88\x01\x01\x12D\n" +
+	"\x0ecpu_millicores\x18\f \x01(\x05H\aR\rcpuMillicores\x88\x01\x01\x12\x17\n" +
+	"\x04port\x18< \x01(\x05H\bR\x04port\x88\x01\x01\x12D\n" +
 	"\x10shutdown_timeout\x18( \x01(\v2\x19.google.protobuf.DurationR\x0fshutdownTimeout\x12\"\n" +
 	"\n" +
-	"start_mode\x18\x14 \x01(\tH\bR\tstartMode\x88\x01\x01\x12*\n" +
-	"\x0eshare_snapshot\x18\x15 \x01(\bH\tR\rshareSnapshot\x88\x01\x01\x12\x1d\n" +
-	"\asuspend\x18\x16 \x01(\tH\n" +
-	"R\asuspend\x88\x01\x01B\x12\n" +
+	"start_mode\x18\x14 \x01(\tH\tR\tstartMode\x88\x01\x01\x12*\n" +
+	"\x0eshare_snapshot\x18\x15 \x01(\bH\n" +
+	"R\rshareSnapshot\x88\x01\x01\x12\x1d\n" +
+	"\asuspend\x18\x16 \x01(\tH\vR\asuspend\x88\x01\x01B\x12\n" +
 	"\x10_max_concurrencyB\x17\n" +
 	"\x15_instance_concurrencyB\x0f\n" +
 	"\r_memory_bytesB\x11\n" +
@@ -3422,7 +3459,8 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\x13_after_restore_pathB\v\n" +
 	"\t_protocolB\x12\n" +
 	"\x10_app_connectionsB\x11\n" +
-	"\x0f_cpu_millicoresB\r\n" +
+	"\x0f_cpu_millicoresB\a\n" +
+	"\x05_portB\r\n" +
 	"\v_start_modeB\x11\n" +
 	"\x0f_share_snapshotB\n" +
 	"\n" +
@@ -3431,12 +3469,14 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x18.cirrus.v1.WarmupRequestR\brequests\"9\n" +
 	"\rWarmupRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x05R\x05count\"\xdc\x04\n" +
+	"\x05count\x18\x02 \x01(\x05R\x05count\"\x97\x05\n" +
 	"\rDeployRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12'\n" +
-	"\x0fartifact_digest\x18\x03 \x01(\tR\x0eartifactDigest\x12\x18\n" +
-	"\acommand\x18\x04 \x03(\tR\acommand\x12/\n" +
+	"\x0fartifact_digest\x18\x03 \x01(\tR\x0eartifactDigest\x12\x14\n" +
+	"\x05image\x18< \x01(\tR\x05image\x12\x18\n" +
+	"\acommand\x18\x04 \x03(\tR\acommand\x12#\n" +
+	"\rreset_command\x18= \x01(\bR\fresetCommand\x12/\n" +
 	"\bsettings\x18\x05 \x01(\v2\x13.cirrus.v1.SettingsR\bsettings\x123\n" +
 	"\x03env\x18\x06 \x03(\v2!.cirrus.v1.DeployRequest.EnvEntryR\x03env\x12?\n" +
 	"\asecrets\x18\a \x03(\v2%.cirrus.v1.DeployRequest.SecretsEntryR\asecrets\x12\x1b\n" +
@@ -3563,12 +3603,13 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\vlease_count\x18\x05 \x01(\x05R\n" +
 	"leaseCount\x129\n" +
 	"\n" +
-	"start_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\"\xf7\x03\n" +
+	"start_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\"\x8d\x04\n" +
 	"\bRevision\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\tR\brevision\x12;\n" +
 	"\vcreate_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"createTime\x12'\n" +
-	"\x0fartifact_digest\x18\x03 \x01(\tR\x0eartifactDigest\x12\x18\n" +
+	"\x0fartifact_digest\x18\x03 \x01(\tR\x0eartifactDigest\x12\x14\n" +
+	"\x05image\x18< \x01(\tR\x05image\x12\x18\n" +
 	"\acommand\x18\x04 \x03(\tR\acommand\x12/\n" +
 	"\bsettings\x18\x05 \x01(\v2\x13.cirrus.v1.SettingsR\bsettings\x12.\n" +
 	"\x03env\x18\x06 \x03(\v2\x1c.cirrus.v1.Revision.EnvEntryR\x03env\x12!\n" +
@@ -3672,12 +3713,15 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\"B\n" +
 	"\x13ListDomainsResponse\x12+\n" +
-	"\adomains\x18\x01 \x03(\v2\x11.cirrus.v1.DomainR\adomains2\xc3\v\n" +
+	"\adomains\x18\x01 \x03(\v2\x11.cirrus.v1.DomainR\adomains2\xe0\f\n" +
 	"\rCirrusService\x12Q\n" +
 	"\vGetIdentity\x12\x1d.cirrus.v1.GetIdentityRequest\x1a\x1e.cirrus.v1.GetIdentityResponse\"\x03\x90\x02\x01\x12[\n" +
 	"\x10FindMissingBlobs\x12\".cirrus.v1.FindMissingBlobsRequest\x1a#.cirrus.v1.FindMissingBlobsResponse\x12I\n" +
 	"\n" +
-	"UploadBlob\x12\x1c.cirrus.v1.UploadBlobRequest\x1a\x1d.cirrus.v1.UploadBlobResponse\x12=\n" +
+	"UploadBlob\x12\x1c.cirrus.v1.UploadBlobRequest\x1a\x1d.cirrus.v1.UploadBlobResponse\x12N\n" +
+	"\n" +
+	"FindLayers\x12\x1c.cirrus.v1.FindLayersRequest\x1a\x1d.cirrus.v1.FindLayersResponse\"\x03\x90\x02\x01\x12K\n" +
+	"\tListBases\x12\x1b.cirrus.v1.ListBasesRequest\x1a\x1c.cirrus.v1.ListBasesResponse\"\x03\x90\x02\x01\x12=\n" +
 	"\x06Deploy\x12\x18.cirrus.v1.DeployRequest\x1a\x19.cirrus.v1.DeployResponse\x12H\n" +
 	"\x12DeployWithProgress\x12\x18.cirrus.v1.DeployRequest\x1a\x16.cirrus.v1.DeployEvent0\x01\x12A\n" +
 	"\bRollback\x12\x1a.cirrus.v1.RollbackRequest\x1a\x19.cirrus.v1.DeployResponse\x12I\n" +
@@ -3766,6 +3810,10 @@ var file_cirrus_v1_cirrus_proto_goTypes = []any{
 	nil,                              // 49: cirrus.v1.Revision.EnvEntry
 	(*durationpb.Duration)(nil),      // 50: google.protobuf.Duration
 	(*timestamppb.Timestamp)(nil),    // 51: google.protobuf.Timestamp
+	(*FindLayersRequest)(nil),        // 52: cirrus.v1.FindLayersRequest
+	(*ListBasesRequest)(nil),         // 53: cirrus.v1.ListBasesRequest
+	(*FindLayersResponse)(nil),       // 54: cirrus.v1.FindLayersResponse
+	(*ListBasesResponse)(nil),        // 55: cirrus.v1.ListBasesResponse
 }
 var file_cirrus_v1_cirrus_proto_depIdxs = []int32{
 	50, // 0: cirrus.v1.Settings.idle_timeout:type_name -> google.protobuf.Duration
@@ -3819,43 +3867,47 @@ var file_cirrus_v1_cirrus_proto_depIdxs = []int32{
 	0,  // 48: cirrus.v1.CirrusService.GetIdentity:input_type -> cirrus.v1.GetIdentityRequest
 	2,  // 49: cirrus.v1.CirrusService.FindMissingBlobs:input_type -> cirrus.v1.FindMissingBlobsRequest
 	4,  // 50: cirrus.v1.CirrusService.UploadBlob:input_type -> cirrus.v1.UploadBlobRequest
-	9,  // 51: cirrus.v1.CirrusService.Deploy:input_type -> cirrus.v1.DeployRequest
-	9,  // 52: cirrus.v1.CirrusService.DeployWithProgress:input_type -> cirrus.v1.DeployRequest
-	13, // 53: cirrus.v1.CirrusService.Rollback:input_type -> cirrus.v1.RollbackRequest
-	15, // 54: cirrus.v1.CirrusService.SetTraffic:input_type -> cirrus.v1.SetTrafficRequest
-	17, // 55: cirrus.v1.CirrusService.SetPreview:input_type -> cirrus.v1.SetPreviewRequest
-	18, // 56: cirrus.v1.CirrusService.DeleteService:input_type -> cirrus.v1.DeleteServiceRequest
-	21, // 57: cirrus.v1.CirrusService.ListServices:input_type -> cirrus.v1.ListServicesRequest
-	23, // 58: cirrus.v1.CirrusService.GetService:input_type -> cirrus.v1.GetServiceRequest
-	29, // 59: cirrus.v1.CirrusService.ListRevisions:input_type -> cirrus.v1.ListRevisionsRequest
-	32, // 60: cirrus.v1.CirrusService.ListLeases:input_type -> cirrus.v1.ListLeasesRequest
-	36, // 61: cirrus.v1.CirrusService.GetLogs:input_type -> cirrus.v1.GetLogsRequest
-	36, // 62: cirrus.v1.CirrusService.FollowLogs:input_type -> cirrus.v1.GetLogsRequest
-	38, // 63: cirrus.v1.CirrusService.GetUsage:input_type -> cirrus.v1.GetUsageRequest
-	42, // 64: cirrus.v1.CirrusService.SetDomain:input_type -> cirrus.v1.SetDomainRequest
-	43, // 65: cirrus.v1.CirrusService.DeleteDomain:input_type -> cirrus.v1.DeleteDomainRequest
-	45, // 66: cirrus.v1.CirrusService.ListDomains:input_type -> cirrus.v1.ListDomainsRequest
-	1,  // 67: cirrus.v1.CirrusService.GetIdentity:output_type -> cirrus.v1.GetIdentityResponse
-	3,  // 68: cirrus.v1.CirrusService.FindMissingBlobs:output_type -> cirrus.v1.FindMissingBlobsResponse
-	5,  // 69: cirrus.v1.CirrusService.UploadBlob:output_type -> cirrus.v1.UploadBlobResponse
-	11, // 70: cirrus.v1.CirrusService.Deploy:output_type -> cirrus.v1.DeployResponse
-	12, // 71: cirrus.v1.CirrusService.DeployWithProgress:output_type -> cirrus.v1.DeployEvent
-	11, // 72: cirrus.v1.CirrusService.Rollback:output_type -> cirrus.v1.DeployResponse
-	16, // 73: cirrus.v1.CirrusService.SetTraffic:output_type -> cirrus.v1.SetTrafficResponse
-	28, // 74: cirrus.v1.CirrusService.SetPreview:output_type -> cirrus.v1.Revision
-	19, // 75: cirrus.v1.CirrusService.DeleteService:output_type -> cirrus.v1.DeleteServiceResponse
-	22, // 76: cirrus.v1.CirrusService.ListServices:output_type -> cirrus.v1.ListServicesResponse
-	24, // 77: cirrus.v1.CirrusService.GetService:output_type -> cirrus.v1.GetServiceResponse
-	30, // 78: cirrus.v1.CirrusService.ListRevisions:output_type -> cirrus.v1.ListRevisionsResponse
-	33, // 79: cirrus.v1.CirrusService.ListLeases:output_type -> cirrus.v1.ListLeasesResponse
-	37, // 80: cirrus.v1.CirrusService.GetLogs:output_type -> cirrus.v1.GetLogsResponse
-	37, // 81: cirrus.v1.CirrusService.FollowLogs:output_type -> cirrus.v1.GetLogsResponse
-	39, // 82: cirrus.v1.CirrusService.GetUsage:output_type -> cirrus.v1.GetUsageResponse
-	41, // 83: cirrus.v1.CirrusService.SetDomain:output_type -> cirrus.v1.Domain
-	44, // 84: cirrus.v1.CirrusService.DeleteDomain:output_type -> cirrus.v1.DeleteDomainResponse
-	46, // 85: cirrus.v1.CirrusService.ListDomains:output_type -> cirrus.v1.ListDomainsResponse
-	67, // [67:86] is the sub-list for method output_type
-	48, // [48:67] is the sub-list for method input_type
+	52, // 51: cirrus.v1.CirrusService.FindLayers:input_type -> cirrus.v1.FindLayersRequest
+	53, // 52: cirrus.v1.CirrusService.ListBases:input_type -> cirrus.v1.ListBasesRequest
+	9,  // 53: cirrus.v1.CirrusService.Deploy:input_type -> cirrus.v1.DeployRequest
+	9,  // 54: cirrus.v1.CirrusService.DeployWithProgress:input_type -> cirrus.v1.DeployRequest
+	13, // 55: cirrus.v1.CirrusService.Rollback:input_type -> cirrus.v1.RollbackRequest
+	15, // 56: cirrus.v1.CirrusService.SetTraffic:input_type -> cirrus.v1.SetTrafficRequest
+	17, // 57: cirrus.v1.CirrusService.SetPreview:input_type -> cirrus.v1.SetPreviewRequest
+	18, // 58: cirrus.v1.CirrusService.DeleteService:input_type -> cirrus.v1.DeleteServiceRequest
+	21, // 59: cirrus.v1.CirrusService.ListServices:input_type -> cirrus.v1.ListServicesRequest
+	23, // 60: cirrus.v1.CirrusService.GetService:input_type -> cirrus.v1.GetServiceRequest
+	29, // 61: cirrus.v1.CirrusService.ListRevisions:input_type -> cirrus.v1.ListRevisionsRequest
+	32, // 62: cirrus.v1.CirrusService.ListLeases:input_type -> cirrus.v1.ListLeasesRequest
+	36, // 63: cirrus.v1.CirrusService.GetLogs:input_type -> cirrus.v1.GetLogsRequest
+	36, // 64: cirrus.v1.CirrusService.FollowLogs:input_type -> cirrus.v1.GetLogsRequest
+	38, // 65: cirrus.v1.CirrusService.GetUsage:input_type -> cirrus.v1.GetUsageRequest
+	42, // 66: cirrus.v1.CirrusService.SetDomain:input_type -> cirrus.v1.SetDomainRequest
+	43, // 67: cirrus.v1.CirrusService.DeleteDomain:input_type -> cirrus.v1.DeleteDomainRequest
+	45, // 68: cirrus.v1.CirrusService.ListDomains:input_type -> cirrus.v1.ListDomainsRequest
+	1,  // 69: cirrus.v1.CirrusService.GetIdentity:output_type -> cirrus.v1.GetIdentityResponse
+	3,  // 70: cirrus.v1.CirrusService.FindMissingBlobs:output_type -> cirrus.v1.FindMissingBlobsResponse
+	5,  // 71: cirrus.v1.CirrusService.UploadBlob:output_type -> cirrus.v1.UploadBlobResponse
+	54, // 72: cirrus.v1.CirrusService.FindLayers:output_type -> cirrus.v1.FindLayersResponse
+	55, // 73: cirrus.v1.CirrusService.ListBases:output_type -> cirrus.v1.ListBasesResponse
+	11, // 74: cirrus.v1.CirrusService.Deploy:output_type -> cirrus.v1.DeployResponse
+	12, // 75: cirrus.v1.CirrusService.DeployWithProgress:output_type -> cirrus.v1.DeployEvent
+	11, // 76: cirrus.v1.CirrusService.Rollback:output_type -> cirrus.v1.DeployResponse
+	16, // 77: cirrus.v1.CirrusService.SetTraffic:output_type -> cirrus.v1.SetTrafficResponse
+	28, // 78: cirrus.v1.CirrusService.SetPreview:output_type -> cirrus.v1.Revision
+	19, // 79: cirrus.v1.CirrusService.DeleteService:output_type -> cirrus.v1.DeleteServiceResponse
+	22, // 80: cirrus.v1.CirrusService.ListServices:output_type -> cirrus.v1.ListServicesResponse
+	24, // 81: cirrus.v1.CirrusService.GetService:output_type -> cirrus.v1.GetServiceResponse
+	30, // 82: cirrus.v1.CirrusService.ListRevisions:output_type -> cirrus.v1.ListRevisionsResponse
+	33, // 83: cirrus.v1.CirrusService.ListLeases:output_type -> cirrus.v1.ListLeasesResponse
+	37, // 84: cirrus.v1.CirrusService.GetLogs:output_type -> cirrus.v1.GetLogsResponse
+	37, // 85: cirrus.v1.CirrusService.FollowLogs:output_type -> cirrus.v1.GetLogsResponse
+	39, // 86: cirrus.v1.CirrusService.GetUsage:output_type -> cirrus.v1.GetUsageResponse
+	41, // 87: cirrus.v1.CirrusService.SetDomain:output_type -> cirrus.v1.Domain
+	44, // 88: cirrus.v1.CirrusService.DeleteDomain:output_type -> cirrus.v1.DeleteDomainResponse
+	46, // 89: cirrus.v1.CirrusService.ListDomains:output_type -> cirrus.v1.ListDomainsResponse
+	69, // [69:90] is the sub-list for method output_type
+	48, // [48:69] is the sub-list for method input_type
 	48, // [48:48] is the sub-list for extension type_name
 	48, // [48:48] is the sub-list for extension extendee
 	0,  // [0:48] is the sub-list for field type_name
@@ -3866,6 +3918,7 @@ func file_cirrus_v1_cirrus_proto_init() {
 	if File_cirrus_v1_cirrus_proto != nil {
 		return
 	}
+	file_cirrus_v1_images_proto_init()
 	file_cirrus_v1_cirrus_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -314,6 +314,8 @@ type NodeRecord struct {
 	// The node hands over its duties: an operator asked for it, or the node is shutting down.
 	Draining bool   `protobuf:"varint,11,opt,name=draining,proto3" json:"draining,omitempty"`
 	Version  string `protobuf:"bytes,12,opt,name=version,proto3" json:"version,omitempty"`
+	// The node's version.StoreFormat. Zero in earlier releases.
+	StoreFormatVersion uint32 `protobuf:"varint,60,opt,name=store_format_version,json=storeFormatVersion,proto3" json:"store_format_version,omitempty"`
 	// Set in a FENCED record once every router has reported. open_slots then bounds the
 	// host's open requests by service key, and its other slots are free. It only shrinks.
 	// In the record of a REMOVED router, it means that all its requests have ended.
@@ -463,6 +465,13 @@ func (x *NodeRecord) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *NodeRecord) GetStoreFormatVersion() uint32 {
+	if x != nil {
+		return x.StoreFormatVersion
+	}
+	return 0
 }
 
 func (x *NodeRecord) GetOpenSlotsKnown() bool {
@@ -1081,7 +1090,7 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\x12+\n" +
 	"\x11rollback_evidence\x18\n" +
 	" \x01(\tR\x10rollbackEvidence\x127\n" +
-	"\x18restore_time_unix_millis\x18\v \x01(\x03R\x15restoreTimeUnixMillis\"\xc1\n" +
+	"\x18restore_time_unix_millis\x18\v \x01(\x03R\x15restoreTimeUnixMillis\"\xf3\n" +
 	"\n" +
 	"\n" +
 	"NodeRecord\x12%\n" +
@@ -1098,7 +1107,8 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	" \x01(\tR\rclientAddress\x12,\n" +
 	"\x12tls_client_address\x18( \x01(\tR\x10tlsClientAddress\x12\x1a\n" +
 	"\bdraining\x18\v \x01(\bR\bdraining\x12\x18\n" +
-	"\aversion\x18\f \x01(\tR\aversion\x12(\n" +
+	"\aversion\x18\f \x01(\tR\aversion\x120\n" +
+	"\x14store_format_version\x18< \x01(\rR\x12storeFormatVersion\x12(\n" +
 	"\x10open_slots_known\x18\r \x01(\bR\x0eopenSlotsKnown\x12K\n" +
 	"\n" +
 	"open_slots\x18\x0e \x03(\v2,.cirrus.cluster.v1.NodeRecord.OpenSlotsEntryR\topenSlots\x12\x18\n" +

@@ -240,6 +240,8 @@ type Status struct {
 	HasCallerMoved bool `protobuf:"varint,13,opt,name=has_caller_moved,json=hasCallerMoved,proto3" json:"has_caller_moved,omitempty"`
 	// Zero in earlier releases. See quorum.featureLevel.
 	FeatureLevel uint32 `protobuf:"varint,30,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// The controller's version.StoreFormat. Zero in earlier releases.
+	StoreFormatVersion uint32 `protobuf:"varint,60,opt,name=store_format_version,json=storeFormatVersion,proto3" json:"store_format_version,omitempty"`
 	// The controller's store member runs, with or without a leader.
 	IsMemberRunning bool `protobuf:"varint,14,opt,name=is_member_running,json=isMemberRunning,proto3" json:"is_member_running,omitempty"`
 	// Why the controller is not ready, or empty.
@@ -372,6 +374,13 @@ func (x *Status) GetHasCallerMoved() bool {
 func (x *Status) GetFeatureLevel() uint32 {
 	if x != nil {
 		return x.FeatureLevel
+	}
+	return 0
+}
+
+func (x *Status) GetStoreFormatVersion() uint32 {
+	if x != nil {
+		return x.StoreFormatVersion
 	}
 	return 0
 }
@@ -1038,7 +1047,7 @@ const file_controller_v1_peer_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"q\n" +
 	"\x10GetStatusRequest\x12-\n" +
 	"\x12confirm_leadership\x18\x01 \x01(\bR\x11confirmLeadership\x12.\n" +
-	"\x13starting_process_id\x18\x02 \x01(\x06R\x11startingProcessId\"\xd0\x05\n" +
+	"\x13starting_process_id\x18\x02 \x01(\x06R\x11startingProcessId\"\x82\x06\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x12\n" +
@@ -1055,7 +1064,8 @@ const file_controller_v1_peer_proto_rawDesc = "" +
 	"\x11duplicate_address\x18\v \x01(\tR\x10duplicateAddress\x12*\n" +
 	"\x11is_caller_removed\x18\f \x01(\bR\x0fisCallerRemoved\x12(\n" +
 	"\x10has_caller_moved\x18\r \x01(\bR\x0ehasCallerMoved\x12#\n" +
-	"\rfeature_level\x18\x1e \x01(\rR\ffeatureLevel\x12*\n" +
+	"\rfeature_level\x18\x1e \x01(\rR\ffeatureLevel\x120\n" +
+	"\x14store_format_version\x18< \x01(\rR\x12storeFormatVersion\x12*\n" +
 	"\x11is_member_running\x18\x0e \x01(\bR\x0fisMemberRunning\x12\x18\n" +
 	"\aproblem\x18\x14 \x01(\tR\aproblem\x1aF\n" +
 	"\x18AcknowledgedIndexesEntry\x12\x10\n" +

@@ -24,13 +24,64 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ArtifactKind int32
+
+const (
+	ArtifactKind_ARTIFACT_KIND_DIRECTORY ArtifactKind = 0
+	ArtifactKind_ARTIFACT_KIND_LAYER     ArtifactKind = 1
+	ArtifactKind_ARTIFACT_KIND_IMAGE     ArtifactKind = 2
+)
+
+// Enum value maps for ArtifactKind.
+var (
+	ArtifactKind_name = map[int32]string{
+		0: "ARTIFACT_KIND_DIRECTORY",
+		1: "ARTIFACT_KIND_LAYER",
+		2: "ARTIFACT_KIND_IMAGE",
+	}
+	ArtifactKind_value = map[string]int32{
+		"ARTIFACT_KIND_DIRECTORY": 0,
+		"ARTIFACT_KIND_LAYER":     1,
+		"ARTIFACT_KIND_IMAGE":     2,
+	}
+)
+
+func (x ArtifactKind) Enum() *ArtifactKind {
+	p := new(ArtifactKind)
+	*p = x
+	return p
+}
+
+func (x ArtifactKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ArtifactKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_controller_v1_records_proto_enumTypes[0].Descriptor()
+}
+
+func (ArtifactKind) Type() protoreflect.EnumType {
+	return &file_controller_v1_records_proto_enumTypes[0]
+}
+
+func (x ArtifactKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ArtifactKind.Descriptor instead.
+func (ArtifactKind) EnumDescriptor() ([]byte, []int) {
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{0}
+}
+
 // RevisionSpec is the immutable definition of one revision. Key: SERVICE_KEY/REVISION.
 // The key SERVICE_KEY/0 is mutable, and has only the service's current secrets.
 type RevisionSpec struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	StoreRevision  int64                  `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
 	ArtifactDigest string                 `protobuf:"bytes,2,opt,name=artifact_digest,json=artifactDigest,proto3" json:"artifact_digest,omitempty"`
-	Command        []string               `protobuf:"bytes,3,rep,name=command,proto3" json:"command,omitempty"`
+	// See cirrus.v1.DeployRequest.image. Empty for a directory.
+	Image   string   `protobuf:"bytes,60,opt,name=image,proto3" json:"image,omitempty"`
+	Command []string `protobuf:"bytes,3,rep,name=command,proto3" json:"command,omitempty"`
 	// Every field is set.
 	Settings      *v1.Settings      `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
 	Env           map[string]string `protobuf:"bytes,5,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -93,6 +144,13 @@ func (x *RevisionSpec) GetStoreRevision() int64 {
 func (x *RevisionSpec) GetArtifactDigest() string {
 	if x != nil {
 		return x.ArtifactDigest
+	}
+	return ""
+}
+
+func (x *RevisionSpec) GetImage() string {
+	if x != nil {
+		return x.Image
 	}
 	return ""
 }
@@ -402,9 +460,16 @@ type ArtifactRecord struct {
 	// True if the durable copy is in S3 and not on the controllers' disks.
 	InBucket bool `protobuf:"varint,6,opt,name=in_bucket,json=inBucket,proto3" json:"in_bucket,omitempty"`
 	// With in_bucket: a hash of the endpoint, bucket and prefix that received the copy. Zero in earlier releases.
-	BucketLocationHash uint64 `protobuf:"fixed64,7,opt,name=bucket_location_hash,json=bucketLocationHash,proto3" json:"bucket_location_hash,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	BucketLocationHash uint64       `protobuf:"fixed64,7,opt,name=bucket_location_hash,json=bucketLocationHash,proto3" json:"bucket_location_hash,omitempty"`
+	Kind               ArtifactKind `protobuf:"varint,60,opt,name=kind,proto3,enum=cirrus.controller.v1.ArtifactKind" json:"kind,omitempty"`
+	// Of a layer. See cirrus.v1.StoredLayer.
+	DiffId     string `protobuf:"bytes,61,opt,name=diff_id,json=diffId,proto3" json:"diff_id,omitempty"`
+	EntryCount int32  `protobuf:"varint,62,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	// Of an image: the binary digests of the layers that it keeps from collection, in its project and among the bases.
+	LayerDigests          [][]byte `protobuf:"bytes,63,rep,name=layer_digests,json=layerDigests,proto3" json:"layer_digests,omitempty"`
+	PublishedLayerDigests [][]byte `protobuf:"bytes,64,rep,name=published_layer_digests,json=publishedLayerDigests,proto3" json:"published_layer_digests,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ArtifactRecord) Reset() {
@@ -486,6 +551,102 @@ func (x *ArtifactRecord) GetBucketLocationHash() uint64 {
 	return 0
 }
 
+func (x *ArtifactRecord) GetKind() ArtifactKind {
+	if x != nil {
+		return x.Kind
+	}
+	return ArtifactKind_ARTIFACT_KIND_DIRECTORY
+}
+
+func (x *ArtifactRecord) GetDiffId() string {
+	if x != nil {
+		return x.DiffId
+	}
+	return ""
+}
+
+func (x *ArtifactRecord) GetEntryCount() int32 {
+	if x != nil {
+		return x.EntryCount
+	}
+	return 0
+}
+
+func (x *ArtifactRecord) GetLayerDigests() [][]byte {
+	if x != nil {
+		return x.LayerDigests
+	}
+	return nil
+}
+
+func (x *ArtifactRecord) GetPublishedLayerDigests() [][]byte {
+	if x != nil {
+		return x.PublishedLayerDigests
+	}
+	return nil
+}
+
+// BaseRecord keeps an image of naming.BaseProject from collection. Key: the base's name.
+type BaseRecord struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	StoreRevision  int64                  `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
+	Image          string                 `protobuf:"bytes,2,opt,name=image,proto3" json:"image,omitempty"`
+	ArtifactDigest string                 `protobuf:"bytes,3,opt,name=artifact_digest,json=artifactDigest,proto3" json:"artifact_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *BaseRecord) Reset() {
+	*x = BaseRecord{}
+	mi := &file_controller_v1_records_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BaseRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BaseRecord) ProtoMessage() {}
+
+func (x *BaseRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_v1_records_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BaseRecord.ProtoReflect.Descriptor instead.
+func (*BaseRecord) Descriptor() ([]byte, []int) {
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *BaseRecord) GetStoreRevision() int64 {
+	if x != nil {
+		return x.StoreRevision
+	}
+	return 0
+}
+
+func (x *BaseRecord) GetImage() string {
+	if x != nil {
+		return x.Image
+	}
+	return ""
+}
+
+func (x *BaseRecord) GetArtifactDigest() string {
+	if x != nil {
+		return x.ArtifactDigest
+	}
+	return ""
+}
+
 // Key: the project's name.
 type ProjectRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -505,7 +666,7 @@ type ProjectRecord struct {
 
 func (x *ProjectRecord) Reset() {
 	*x = ProjectRecord{}
-	mi := &file_controller_v1_records_proto_msgTypes[6]
+	mi := &file_controller_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +678,7 @@ func (x *ProjectRecord) String() string {
 func (*ProjectRecord) ProtoMessage() {}
 
 func (x *ProjectRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[6]
+	mi := &file_controller_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +691,7 @@ func (x *ProjectRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectRecord.ProtoReflect.Descriptor instead.
 func (*ProjectRecord) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProjectRecord) GetStoreRevision() int64 {
@@ -588,7 +749,7 @@ type ControllerRecord struct {
 
 func (x *ControllerRecord) Reset() {
 	*x = ControllerRecord{}
-	mi := &file_controller_v1_records_proto_msgTypes[7]
+	mi := &file_controller_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +761,7 @@ func (x *ControllerRecord) String() string {
 func (*ControllerRecord) ProtoMessage() {}
 
 func (x *ControllerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[7]
+	mi := &file_controller_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +774,7 @@ func (x *ControllerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerRecord.ProtoReflect.Descriptor instead.
 func (*ControllerRecord) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ControllerRecord) GetStoreRevision() int64 {
@@ -649,7 +810,7 @@ type TokenRecord struct {
 
 func (x *TokenRecord) Reset() {
 	*x = TokenRecord{}
-	mi := &file_controller_v1_records_proto_msgTypes[8]
+	mi := &file_controller_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +822,7 @@ func (x *TokenRecord) String() string {
 func (*TokenRecord) ProtoMessage() {}
 
 func (x *TokenRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[8]
+	mi := &file_controller_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +835,7 @@ func (x *TokenRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRecord.ProtoReflect.Descriptor instead.
 func (*TokenRecord) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TokenRecord) GetStoreRevision() int64 {
@@ -714,7 +875,7 @@ type UsageRecord struct {
 
 func (x *UsageRecord) Reset() {
 	*x = UsageRecord{}
-	mi := &file_controller_v1_records_proto_msgTypes[9]
+	mi := &file_controller_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +887,7 @@ func (x *UsageRecord) String() string {
 func (*UsageRecord) ProtoMessage() {}
 
 func (x *UsageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[9]
+	mi := &file_controller_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +900,7 @@ func (x *UsageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRecord.ProtoReflect.Descriptor instead.
 func (*UsageRecord) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UsageRecord) GetStoreRevision() int64 {
@@ -798,7 +959,7 @@ type UsageCursor struct {
 
 func (x *UsageCursor) Reset() {
 	*x = UsageCursor{}
-	mi := &file_controller_v1_records_proto_msgTypes[10]
+	mi := &file_controller_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +971,7 @@ func (x *UsageCursor) String() string {
 func (*UsageCursor) ProtoMessage() {}
 
 func (x *UsageCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[10]
+	mi := &file_controller_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +984,7 @@ func (x *UsageCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageCursor.ProtoReflect.Descriptor instead.
 func (*UsageCursor) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UsageCursor) GetStoreRevision() int64 {
@@ -864,7 +1025,7 @@ type DrainCancellationRecord struct {
 
 func (x *DrainCancellationRecord) Reset() {
 	*x = DrainCancellationRecord{}
-	mi := &file_controller_v1_records_proto_msgTypes[11]
+	mi := &file_controller_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +1037,7 @@ func (x *DrainCancellationRecord) String() string {
 func (*DrainCancellationRecord) ProtoMessage() {}
 
 func (x *DrainCancellationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[11]
+	mi := &file_controller_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +1050,7 @@ func (x *DrainCancellationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainCancellationRecord.ProtoReflect.Descriptor instead.
 func (*DrainCancellationRecord) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DrainCancellationRecord) GetStoreRevision() int64 {
@@ -910,7 +1071,7 @@ type AcmeRecord struct {
 
 func (x *AcmeRecord) Reset() {
 	*x = AcmeRecord{}
-	mi := &file_controller_v1_records_proto_msgTypes[12]
+	mi := &file_controller_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1083,7 @@ func (x *AcmeRecord) String() string {
 func (*AcmeRecord) ProtoMessage() {}
 
 func (x *AcmeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[12]
+	mi := &file_controller_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1096,7 @@ func (x *AcmeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcmeRecord.ProtoReflect.Descriptor instead.
 func (*AcmeRecord) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AcmeRecord) GetStoreRevision() int64 {
@@ -970,7 +1131,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_controller_v1_records_proto_msgTypes[13]
+	mi := &file_controller_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1143,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[13]
+	mi := &file_controller_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1156,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LockRecord) GetStoreRevision() int64 {
@@ -1037,7 +1198,7 @@ type UnverifiedStartRecord struct {
 
 func (x *UnverifiedStartRecord) Reset() {
 	*x = UnverifiedStartRecord{}
-	mi := &file_controller_v1_records_proto_msgTypes[14]
+	mi := &file_controller_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1210,7 @@ func (x *UnverifiedStartRecord) String() string {
 func (*UnverifiedStartRecord) ProtoMessage() {}
 
 func (x *UnverifiedStartRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[14]
+	mi := &file_controller_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1223,7 @@ func (x *UnverifiedStartRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnverifiedStartRecord.ProtoReflect.Descriptor instead.
 func (*UnverifiedStartRecord) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UnverifiedStartRecord) GetStoreRevision() int64 {
@@ -1104,10 +1265,11 @@ var File_controller_v1_records_proto protoreflect.FileDescriptor
 
 const file_controller_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1bcontroller/v1/records.proto\x12\x14cirrus.controller.v1\x1a\x15cirrus/v1/admin.proto\x1a\x16cirrus/v1/cirrus.proto\"\xd8\x06\n" +
+	"\x1bcontroller/v1/records.proto\x12\x14cirrus.controller.v1\x1a\x15cirrus/v1/admin.proto\x1a\x16cirrus/v1/cirrus.proto\"\xee\x06\n" +
 	"\fRevisionSpec\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12'\n" +
-	"\x0fartifact_digest\x18\x02 \x01(\tR\x0eartifactDigest\x12\x18\n" +
+	"\x0fartifact_digest\x18\x02 \x01(\tR\x0eartifactDigest\x12\x14\n" +
+	"\x05image\x18< \x01(\tR\x05image\x12\x18\n" +
 	"\acommand\x18\x03 \x03(\tR\acommand\x12/\n" +
 	"\bsettings\x18\x04 \x01(\v2\x13.cirrus.v1.SettingsR\bsettings\x12=\n" +
 	"\x03env\x18\x05 \x03(\v2+.cirrus.controller.v1.RevisionSpec.EnvEntryR\x03env\x12\\\n" +
@@ -1148,7 +1310,7 @@ const file_controller_v1_records_proto_rawDesc = "" +
 	"\tOperation\x12\x19\n" +
 	"\bkey_hash\x18\x01 \x01(\fR\akeyHash\x12!\n" +
 	"\frequest_hash\x18\x02 \x01(\fR\vrequestHash\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\"\xa3\x02\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"\xf2\x03\n" +
 	"\x0eArtifactRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x18\n" +
 	"\adurable\x18\x02 \x01(\bR\adurable\x12C\n" +
@@ -1158,7 +1320,18 @@ const file_controller_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x03R\tsizeBytes\x12\x1b\n" +
 	"\tin_bucket\x18\x06 \x01(\bR\binBucket\x120\n" +
-	"\x14bucket_location_hash\x18\a \x01(\x06R\x12bucketLocationHash\"\xc7\x01\n" +
+	"\x14bucket_location_hash\x18\a \x01(\x06R\x12bucketLocationHash\x126\n" +
+	"\x04kind\x18< \x01(\x0e2\".cirrus.controller.v1.ArtifactKindR\x04kind\x12\x17\n" +
+	"\adiff_id\x18= \x01(\tR\x06diffId\x12\x1f\n" +
+	"\ventry_count\x18> \x01(\x05R\n" +
+	"entryCount\x12#\n" +
+	"\rlayer_digests\x18? \x03(\fR\flayerDigests\x126\n" +
+	"\x17published_layer_digests\x18@ \x03(\fR\x15publishedLayerDigests\"r\n" +
+	"\n" +
+	"BaseRecord\x12%\n" +
+	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x14\n" +
+	"\x05image\x18\x02 \x01(\tR\x05image\x12'\n" +
+	"\x0fartifact_digest\x18\x03 \x01(\tR\x0eartifactDigest\"\xc7\x01\n" +
 	"\rProjectRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12&\n" +
@@ -1207,7 +1380,11 @@ const file_controller_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12%\n" +
 	"\x0erecorder_names\x18\x04 \x03(\tR\rrecorderNames\x12%\n" +
-	"\x0everified_names\x18\x05 \x03(\tR\rverifiedNamesB6Z4cirrus.example/cirrus/api/controller/v1;controllerv1b\x06proto3"
+	"\x0everified_names\x18\x05 \x03(\tR\rverifiedNames*]\n" +
+	"\fArtifactKind\x12\x1b\n" +
+	"\x17ARTIFACT_KIND_DIRECTORY\x10\x00\x12\x17\n" +
+	"\x13ARTIFACT_KIND_LAYER\x10\x01\x12\x17\n" +
+	"\x13ARTIFACT_KIND_IMAGE\x10\x02B6Z4cirrus.example/cirrus/api/controller/v1;controllerv1b\x06proto3"
 
 var (
 	file_controller_v1_records_proto_rawDescOnce sync.Once
@@ -1221,49 +1398,53 @@ func file_controller_v1_records_proto_rawDescGZIP() []byte {
 	return file_controller_v1_records_proto_rawDescData
 }
 
-var file_controller_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_controller_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_controller_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_controller_v1_records_proto_goTypes = []any{
-	(*RevisionSpec)(nil),            // 0: cirrus.controller.v1.RevisionSpec
-	(*SpecBlock)(nil),               // 1: cirrus.controller.v1.SpecBlock
-	(*SpecSet)(nil),                 // 2: cirrus.controller.v1.SpecSet
-	(*OperationLog)(nil),            // 3: cirrus.controller.v1.OperationLog
-	(*Operation)(nil),               // 4: cirrus.controller.v1.Operation
-	(*ArtifactRecord)(nil),          // 5: cirrus.controller.v1.ArtifactRecord
-	(*ProjectRecord)(nil),           // 6: cirrus.controller.v1.ProjectRecord
-	(*ControllerRecord)(nil),        // 7: cirrus.controller.v1.ControllerRecord
-	(*TokenRecord)(nil),             // 8: cirrus.controller.v1.TokenRecord
-	(*UsageRecord)(nil),             // 9: cirrus.controller.v1.UsageRecord
-	(*UsageCursor)(nil),             // 10: cirrus.controller.v1.UsageCursor
-	(*DrainCancellationRecord)(nil), // 11: cirrus.controller.v1.DrainCancellationRecord
-	(*AcmeRecord)(nil),              // 12: cirrus.controller.v1.AcmeRecord
-	(*LockRecord)(nil),              // 13: cirrus.controller.v1.LockRecord
-	(*UnverifiedStartRecord)(nil),   // 14: cirrus.controller.v1.UnverifiedStartRecord
-	nil,                             // 15: cirrus.controller.v1.RevisionSpec.EnvEntry
-	nil,                             // 16: cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
-	nil,                             // 17: cirrus.controller.v1.RevisionSpec.SecretVersionsEntry
-	nil,                             // 18: cirrus.controller.v1.SpecSet.SpecsByRevisionEntry
-	(*v1.Settings)(nil),             // 19: cirrus.v1.Settings
-	(*v1.ConfigFileKeys)(nil),       // 20: cirrus.v1.ConfigFileKeys
-	(*v1.Quota)(nil),                // 21: cirrus.v1.Quota
-	(*v1.Token)(nil),                // 22: cirrus.v1.Token
+	(ArtifactKind)(0),               // 0: cirrus.controller.v1.ArtifactKind
+	(*RevisionSpec)(nil),            // 1: cirrus.controller.v1.RevisionSpec
+	(*SpecBlock)(nil),               // 2: cirrus.controller.v1.SpecBlock
+	(*SpecSet)(nil),                 // 3: cirrus.controller.v1.SpecSet
+	(*OperationLog)(nil),            // 4: cirrus.controller.v1.OperationLog
+	(*Operation)(nil),               // 5: cirrus.controller.v1.Operation
+	(*ArtifactRecord)(nil),          // 6: cirrus.controller.v1.ArtifactRecord
+	(*BaseRecord)(nil),              // 7: cirrus.controller.v1.BaseRecord
+	(*ProjectRecord)(nil),           // 8: cirrus.controller.v1.ProjectRecord
+	(*ControllerRecord)(nil),        // 9: cirrus.controller.v1.ControllerRecord
+	(*TokenRecord)(nil),             // 10: cirrus.controller.v1.TokenRecord
+	(*UsageRecord)(nil),             // 11: cirrus.controller.v1.UsageRecord
+	(*UsageCursor)(nil),             // 12: cirrus.controller.v1.UsageCursor
+	(*DrainCancellationRecord)(nil), // 13: cirrus.controller.v1.DrainCancellationRecord
+	(*AcmeRecord)(nil),              // 14: cirrus.controller.v1.AcmeRecord
+	(*LockRecord)(nil),              // 15: cirrus.controller.v1.LockRecord
+	(*UnverifiedStartRecord)(nil),   // 16: cirrus.controller.v1.UnverifiedStartRecord
+	nil,                             // 17: cirrus.controller.v1.RevisionSpec.EnvEntry
+	nil,                             // 18: cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
+	nil,                             // 19: cirrus.controller.v1.RevisionSpec.SecretVersionsEntry
+	nil,                             // 20: cirrus.controller.v1.SpecSet.SpecsByRevisionEntry
+	(*v1.Settings)(nil),             // 21: cirrus.v1.Settings
+	(*v1.ConfigFileKeys)(nil),       // 22: cirrus.v1.ConfigFileKeys
+	(*v1.Quota)(nil),                // 23: cirrus.v1.Quota
+	(*v1.Token)(nil),                // 24: cirrus.v1.Token
 }
 var file_controller_v1_records_proto_depIdxs = []int32{
-	19, // 0: cirrus.controller.v1.RevisionSpec.settings:type_name -> cirrus.v1.Settings
-	15, // 1: cirrus.controller.v1.RevisionSpec.env:type_name -> cirrus.controller.v1.RevisionSpec.EnvEntry
-	16, // 2: cirrus.controller.v1.RevisionSpec.sealed_secrets:type_name -> cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
-	17, // 3: cirrus.controller.v1.RevisionSpec.secret_versions:type_name -> cirrus.controller.v1.RevisionSpec.SecretVersionsEntry
-	20, // 4: cirrus.controller.v1.RevisionSpec.config_file:type_name -> cirrus.v1.ConfigFileKeys
-	18, // 5: cirrus.controller.v1.SpecSet.specs_by_revision:type_name -> cirrus.controller.v1.SpecSet.SpecsByRevisionEntry
-	4,  // 6: cirrus.controller.v1.OperationLog.operations:type_name -> cirrus.controller.v1.Operation
-	21, // 7: cirrus.controller.v1.ProjectRecord.quota:type_name -> cirrus.v1.Quota
-	22, // 8: cirrus.controller.v1.TokenRecord.token:type_name -> cirrus.v1.Token
-	10, // 9: cirrus.controller.v1.UsageCursor.previous_cursors:type_name -> cirrus.controller.v1.UsageCursor
-	0,  // 10: cirrus.controller.v1.SpecSet.SpecsByRevisionEntry.value:type_name -> cirrus.controller.v1.RevisionSpec
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	21, // 0: cirrus.controller.v1.RevisionSpec.settings:type_name -> cirrus.v1.Settings
+	17, // 1: cirrus.controller.v1.RevisionSpec.env:type_name -> cirrus.controller.v1.RevisionSpec.EnvEntry
+	18, // 2: cirrus.controller.v1.RevisionSpec.sealed_secrets:type_name -> cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
+	19, // 3: cirrus.controller.v1.RevisionSpec.secret_versions:type_name -> cirrus.controller.v1.RevisionSpec.SecretVersionsEntry
+	22, // 4: cirrus.controller.v1.RevisionSpec.config_file:type_name -> cirrus.v1.ConfigFileKeys
+	20, // 5: cirrus.controller.v1.SpecSet.specs_by_revision:type_name -> cirrus.controller.v1.SpecSet.SpecsByRevisionEntry
+	5,  // 6: cirrus.controller.v1.OperationLog.operations:type_name -> cirrus.controller.v1.Operation
+	0,  // 7: cirrus.controller.v1.ArtifactRecord.kind:type_name -> cirrus.controller.v1.ArtifactKind
+	23, // 8: cirrus.controller.v1.ProjectRecord.quota:type_name -> cirrus.v1.Quota
+	24, // 9: cirrus.controller.v1.TokenRecord.token:type_name -> cirrus.v1.Token
+	12, // 10: cirrus.controller.v1.UsageCursor.previous_cursors:type_name -> cirrus.controller.v1.UsageCursor
+	1,  // 11: cirrus.controller.v1.SpecSet.SpecsByRevisionEntry.value:type_name -> cirrus.controller.v1.RevisionSpec
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_controller_v1_records_proto_init() }
@@ -1276,13 +1457,14 @@ func file_controller_v1_records_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controller_v1_records_proto_rawDesc), len(file_controller_v1_records_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   19,
+			NumEnums:      1,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_controller_v1_records_proto_goTypes,
 		DependencyIndexes: file_controller_v1_records_proto_depIdxs,
+		EnumInfos:         file_controller_v1_records_proto_enumTypes,
 		MessageInfos:      file_controller_v1_records_proto_msgTypes,
 	}.Build()
 	File_controller_v1_records_proto = out.File

@@ -150,6 +150,8 @@ type BootSpec struct {
 	SealedSecrets map[string][]byte `protobuf:"bytes,6,rep,name=sealed_secrets,json=sealedSecrets,proto3" json:"sealed_secrets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	MemoryBytes   uint64            `protobuf:"varint,7,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	CpuMillicores uint32            `protobuf:"varint,13,opt,name=cpu_millicores,json=cpuMillicores,proto3" json:"cpu_millicores,omitempty"`
+	// See cirrus.v1.Settings.port.
+	Port uint32 `protobuf:"varint,60,opt,name=port,proto3" json:"port,omitempty"`
 	// Empty means that the app is ready once it listens.
 	ReadinessPath string `protobuf:"bytes,9,opt,name=readiness_path,json=readinessPath,proto3" json:"readiness_path,omitempty"`
 	// Paths that are requested with GET before the snapshot.
@@ -269,6 +271,13 @@ func (x *BootSpec) GetMemoryBytes() uint64 {
 func (x *BootSpec) GetCpuMillicores() uint32 {
 	if x != nil {
 		return x.CpuMillicores
+	}
+	return 0
+}
+
+func (x *BootSpec) GetPort() uint32 {
+	if x != nil {
+		return x.Port
 	}
 	return 0
 }
@@ -2149,7 +2158,7 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\x0estore_revision\x18\x03 \x01(\x03R\rstoreRevision\"4\n" +
 	"\x13CheckDomainResponse\x12\x1d\n" +
 	"\n" +
-	"is_removed\x18\x01 \x01(\bR\tisRemoved\"\x9d\a\n" +
+	"is_removed\x18\x01 \x01(\bR\tisRemoved\"\xb1\a\n" +
 	"\bBootSpec\x12!\n" +
 	"\fsnapshot_key\x18\x01 \x01(\tR\vsnapshotKey\x12\x18\n" +
 	"\aproject\x18\x02 \x01(\tR\aproject\x12\x1d\n" +
@@ -2162,7 +2171,8 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\venvironment\x18\x05 \x03(\v2).cirrus.host.v1.BootSpec.EnvironmentEntryR\venvironment\x12R\n" +
 	"\x0esealed_secrets\x18\x06 \x03(\v2+.cirrus.host.v1.BootSpec.SealedSecretsEntryR\rsealedSecrets\x12!\n" +
 	"\fmemory_bytes\x18\a \x01(\x04R\vmemoryBytes\x12%\n" +
-	"\x0ecpu_millicores\x18\r \x01(\rR\rcpuMillicores\x12%\n" +
+	"\x0ecpu_millicores\x18\r \x01(\rR\rcpuMillicores\x12\x12\n" +
+	"\x04port\x18< \x01(\rR\x04port\x12%\n" +
 	"\x0ereadiness_path\x18\t \x01(\tR\rreadinessPath\x12!\n" +
 	"\fwarmup_paths\x18\n" +
 	" \x03(\tR\vwarmupPaths\x12,\n" +

@@ -92,6 +92,7 @@ type RenewRequest struct {
 	ClientAddress          string                 `protobuf:"bytes,7,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
 	TlsClientAddress       string                 `protobuf:"bytes,40,opt,name=tls_client_address,json=tlsClientAddress,proto3" json:"tls_client_address,omitempty"`
 	Version                string                 `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
+	StoreFormatVersion     uint32                 `protobuf:"varint,60,opt,name=store_format_version,json=storeFormatVersion,proto3" json:"store_format_version,omitempty"`
 	Incarnation            int64                  `protobuf:"varint,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Phase                  v1.NodePhase           `protobuf:"varint,10,opt,name=phase,proto3,enum=cirrus.cluster.v1.NodePhase" json:"phase,omitempty"`
 	WitnessVersion         int64                  `protobuf:"varint,11,opt,name=witness_version,json=witnessVersion,proto3" json:"witness_version,omitempty"`
@@ -198,6 +199,13 @@ func (x *RenewRequest) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *RenewRequest) GetStoreFormatVersion() uint32 {
+	if x != nil {
+		return x.StoreFormatVersion
+	}
+	return 0
 }
 
 func (x *RenewRequest) GetIncarnation() int64 {
@@ -939,7 +947,7 @@ var File_membership_v1_membership_proto protoreflect.FileDescriptor
 
 const file_membership_v1_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1emembership/v1/membership.proto\x12\x14cirrus.membership.v1\x1a\x19cluster/v1/topology.proto\"\xaa\x05\n" +
+	"\x1emembership/v1/membership.proto\x12\x14cirrus.membership.v1\x1a\x19cluster/v1/topology.proto\"\xdc\x05\n" +
 	"\fRenewRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x17\n" +
@@ -950,7 +958,8 @@ const file_membership_v1_membership_proto_rawDesc = "" +
 	"\x0fsession_address\x18\x06 \x01(\tR\x0esessionAddress\x12%\n" +
 	"\x0eclient_address\x18\a \x01(\tR\rclientAddress\x12,\n" +
 	"\x12tls_client_address\x18( \x01(\tR\x10tlsClientAddress\x12\x18\n" +
-	"\aversion\x18\b \x01(\tR\aversion\x12 \n" +
+	"\aversion\x18\b \x01(\tR\aversion\x120\n" +
+	"\x14store_format_version\x18< \x01(\rR\x12storeFormatVersion\x12 \n" +
 	"\vincarnation\x18\t \x01(\x03R\vincarnation\x122\n" +
 	"\x05phase\x18\n" +
 	" \x01(\x0e2\x1c.cirrus.cluster.v1.NodePhaseR\x05phase\x12'\n" +

@@ -114,7 +114,7 @@ func (r *Repository) findRepairError(isRelevant func(error) bool) error {
 		return errNotRepaired
 	}
 	maps.DeleteFunc(repairErrors, func(key string, err error) bool {
-		return !isRelevant(err) || !r.config.Catalog.IsArtifactReferenced(key)
+		return !isRelevant(err) || !r.isReferenced(key)
 	})
 	for _, err := range repairErrors {
 		return fmt.Errorf("%d of the artifacts in use cannot be stored on this controller: %w", len(repairErrors), err)
@@ -142,7 +142,7 @@ func (r *Repository) CheckRemoval(ctx context.Context, member *controllerv1.Memb
 	keys := r.config.Store.Artifacts.ListKeys()
 	answerCount, incompleteCounts := r.requestRepairs(ctx, voters)
 	keys = slices.DeleteFunc(keys, func(key string) bool {
-		return 2*(answerCount-incompleteCounts[key]) > len(voters) || r.config.Store.Artifacts.Get(key).GetInBucket() || !r.config.Catalog.IsArtifactReferenced(key)
+		return 2*(answerCount-incompleteCounts[key]) > len(voters) || r.config.Store.Artifacts.Get(key).GetInBucket() || !r.isReferenced(key)
 	})
 	if len(keys) == 0 {
 		return nil

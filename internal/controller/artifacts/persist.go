@@ -23,35 +23,43 @@ import (
 //
 // Counting reads every byte, so calls for the same artifact share a success until its
 // caller calls release. That caller relies on the count for as long.
-func (r *Repository) Persist(ctx context.Context, project, digest string) (release func(), err error) {
+func (r *Repository) Persist(ctx context.Context, project, digest string, kind controllerv1.ArtifactKind) (release func(), err error) {
 	if err := validateBlobName(project, digest); err != nil {
 		return nil, err
 	}
-	release, err = r.verifications.run(ctx, store.FormatArtifactKey(project, digest), func() error {
-		return store.RetryConflicts(ctx, func() error { return r.tryPersist(ctx, project, digest) })
+	release, err = r.verifications.run(ctx, store.FormatArtifactKey(project, digest)+"/"+kind.String(), func() error {
+		return store.RetryConflicts(ctx, func() error { return r.tryPersist(ctx, project, digest, kind) })
 	})
-	if errors.Is(err, errBlobMissing) {
-		return nil, rpcerror.New(connect.CodeAborted, "artifact %s is incomplete; upload it again (%v)", digest, err)
-	}
-	return release, err
+	return release, explainMissingBlob(digest, err)
 }
 
-func (r *Repository) tryPersist(ctx context.Context, project, digest string) error {
-	blobs, size, err := r.ListBlobs(ctx, project, digest)
+func explainMissingBlob(digest string, err error) error {
+	if errors.Is(err, errBlobMissing) {
+		return rpcerror.New(connect.CodeAborted, "artifact %s is incomplete; upload it again (%v)", digest, err)
+	}
+	return err
+}
+
+func (r *Repository) tryPersist(ctx context.Context, project, digest string, kind controllerv1.ArtifactKind) error {
+	blobs, described, err := r.ListBlobs(ctx, project, digest)
 	if err != nil {
 		return err
+	}
+	if described.Kind != kind {
+		return newKindError(digest, described.Kind, kind)
 	}
 	key := store.FormatArtifactKey(project, digest)
 	record := r.config.Store.Artifacts.Get(key)
 	if !record.GetDurable() && r.config.Bucket != nil {
-		release, err := r.reserveBucketSpace(project, size)
+		release, err := r.reserveBucketSpace(project, described.SizeBytes)
 		if err != nil {
 			return err
 		}
 		defer release()
 	}
 	if record == nil {
-		record = &controllerv1.ArtifactRecord{StorageId: rand.Text()}
+		record = proto.CloneOf(described)
+		record.StorageId = rand.Text()
 		if record.StoreRevision, err = r.replaceRecord(ctx, key, 0, record); err != nil {
 			return err
 		}
@@ -67,11 +75,11 @@ func (r *Repository) tryPersist(ctx context.Context, project, digest string) err
 	if err != nil || record.Durable {
 		return err
 	}
-	record = &controllerv1.ArtifactRecord{StorageId: record.StorageId, Durable: true, SizeBytes: size}
+	described.StorageId, described.Durable = record.StorageId, true
 	if r.config.Bucket != nil {
-		record.InBucket, record.BucketLocationHash = true, r.config.Bucket.ComputeLocationHash()
+		described.InBucket, described.BucketLocationHash = true, r.config.Bucket.ComputeLocationHash()
 	}
-	return r.markDurable(ctx, key, blobs, record)
+	return r.markDurable(ctx, key, blobs, described)
 }
 
 // markDurable commits record. It returns store.ErrConflict if the artifact's own record has been replaced.
@@ -106,9 +114,23 @@ func (r *Repository) replaceRecord(ctx context.Context, key string, expectedRevi
 // AddReference must be part of a transaction that makes a revision use the artifact.
 // Either the transaction precedes the collector's mark, and the collector then sees
 // the reference, or it clears the mark, or it fails. AddReference returns
-// store.ErrConflict if the artifact was collected since Persist.
+// store.ErrConflict if the artifact was collected since Persist. All this also holds for the layers of an image.
 func (r *Repository) AddReference(txn *store.Transaction, project, digest string) error {
-	artifacts, key := r.config.Store.Artifacts, store.FormatArtifactKey(project, digest)
+	key := store.FormatArtifactKey(project, digest)
+	record := r.config.Store.Artifacts.Get(key)
+	if record == nil {
+		return store.ErrConflict
+	}
+	for _, key := range append(ListLayerKeys(key, record), key) {
+		if err := r.retainRecord(txn, key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Repository) retainRecord(txn *store.Transaction, key string) error {
+	artifacts := r.config.Store.Artifacts
 	record := artifacts.Get(key)
 	if !record.GetDurable() {
 		return store.ErrConflict
@@ -122,32 +144,33 @@ func (r *Repository) AddReference(txn *store.Transaction, project, digest string
 	return nil
 }
 
-// ListBlobs returns the distinct digests of an artifact's blobs and its manifest, and the size of its files.
-func (r *Repository) ListBlobs(ctx context.Context, project, digest string) (digests []string, size int64, err error) {
+// ListBlobs returns the distinct digests of an artifact's blobs and its manifest, without those of
+// an image's layers. described has the fields of the artifact's record that follow from its manifest.
+func (r *Repository) ListBlobs(ctx context.Context, project, digest string) (digests []string, described *controllerv1.ArtifactRecord, err error) {
 	data, content, err := r.GetBlob(ctx, project, digest)
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	contentSize := int64(len(content))
 	if err := r.manifestBytes.Acquire(ctx, contentSize); err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	defer r.manifestBytes.Release(contentSize)
 	// Decoding again lets a call wait with only the compressed form in memory.
 	content, err = artifact.DecodeBlob(digest, data)
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
-	manifest, err := artifact.ParseManifest(content)
+	description, err := artifact.Parse(content)
 	if err != nil {
-		return nil, 0, rpcerror.CheckArguments(err)
+		return nil, nil, rpcerror.CheckArguments(err)
 	}
 	digests = append(digests, digest)
-	for _, blob := range manifest.Blobs {
+	for _, blob := range description.Manifest.Blobs {
 		digests = append(digests, blob.Digest)
 	}
 	slices.Sort(digests)
-	return slices.Compact(digests), manifest.ComputeSize(), nil
+	return slices.Compact(digests), newRecord(project, description), nil
 }
 
 // copyToDisk returns nil once this disk has a verified, durable copy of each blob. The quota applies

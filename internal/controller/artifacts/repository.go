@@ -84,6 +84,7 @@ type Repository struct {
 	confirmedAt time.Time
 
 	verifications verificationGroup
+	layers        *layerIndex
 }
 
 // New returns a repository. Its background work starts with Run.
@@ -98,6 +99,7 @@ func New(config Config) *Repository {
 		repairErrors:   map[string]error{},
 		unrepairedKeys: map[string]bool{},
 		manifestBytes:  semaphore.NewWeighted(artifact.MaxBlobSize),
+		layers:         newLayerIndex(config.Store),
 	}
 	startRevision := config.Store.GetRevision()
 	config.Store.Artifacts.Observe(func(key string, previous, current *controllerv1.ArtifactRecord) {
@@ -127,7 +129,7 @@ func splitKey(artifactKey string) (project, digest string) {
 }
 
 func validateBlobName(project, digest string) error {
-	return rpcerror.CheckArguments(naming.ValidateName("project", project), artifact.ValidateDigest(digest))
+	return rpcerror.CheckArguments(naming.ValidateArtifactProject(project), artifact.ValidateDigest(digest))
 }
 
 // FindMissingBlobs returns the digests that a client must upload to this controller.

@@ -18,6 +18,7 @@ import (
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/model/artifact"
 	"cirrus.example/cirrus/internal/model/naming"
+	"cirrus.example/cirrus/internal/util/version"
 )
 
 const (
@@ -94,7 +95,12 @@ func Restore(ctx context.Context, input io.Reader, s *store.Store, dataDir strin
 		case entryRecords:
 			txn.Import(key, next.content)
 		case entryArtifacts:
-			s.Artifacts.Put(txn, key, &controllerv1.ArtifactRecord{Durable: true})
+			record := &controllerv1.ArtifactRecord{}
+			if err := proto.Unmarshal(next.content, record); err != nil {
+				return err
+			}
+			record.Durable = true
+			s.Artifacts.Put(txn, key, record)
 		default:
 			return errors.New("unknown kind of entry")
 		}
@@ -118,16 +124,23 @@ func restoreHeader(ctx context.Context, content []byte, s *store.Store, dataDir 
 	if err := json.Unmarshal(content, &parsed); err != nil {
 		return err
 	}
-	if parsed.FormatVersion < 1 || parsed.FormatVersion > formatVersion || parsed.StoreFormatVersion != store.FormatVersion {
-		return fmt.Errorf("format versions %d and %d are not supported, expected at most %d and %d", parsed.FormatVersion, parsed.StoreFormatVersion, formatVersion, store.FormatVersion)
+	if parsed.FormatVersion < 1 || parsed.FormatVersion > formatVersion ||
+		parsed.StoreFormatVersion < store.InitialFormatVersion || parsed.StoreFormatVersion > version.StoreFormat {
+		return fmt.Errorf("format versions %d and %d are not supported, expected at most %d and %d", parsed.FormatVersion, parsed.StoreFormatVersion, formatVersion, version.StoreFormat)
 	}
-	return errors.Join(parsed.Credentials.Save(dataDir), s.CreateCluster(ctx, parsed.Domain, parsed.ShardCount))
+	if err := errors.Join(parsed.Credentials.Save(dataDir), s.CreateCluster(ctx, parsed.Domain, parsed.ShardCount)); err != nil {
+		return err
+	}
+	txn := s.Begin()
+	s.RaiseFormatVersion(txn, uint32(parsed.StoreFormatVersion))
+	_, err := txn.Commit(ctx)
+	return err
 }
 
 func restoreBlob(key string, data []byte, disk *blobdisk.Disk) error {
 	project, digest, _ := strings.Cut(key, "/")
 	_, err := artifact.DecodeBlob(digest, data)
-	if err := errors.Join(err, naming.ValidateName("project", project)); err != nil {
+	if err := errors.Join(err, naming.ValidateArtifactProject(project)); err != nil {
 		return err
 	}
 	return disk.Put(project, digest, data)

@@ -2,7 +2,8 @@
 // recomputed: the cluster's keys, the users' records and their artifacts, and the nodes' addresses.
 //
 // The archive is a Zstandard stream of a tar file with the entries header.json,
-// records/KEY, blobs/PROJECT/DIGEST, artifacts/PROJECT/DIGEST and end.
+// records/KEY, blobs/PROJECT/DIGEST, artifacts/PROJECT/DIGEST and end. An entry in artifacts
+// follows its blobs, and an image's its layers. It is an ArtifactRecord, or empty in earlier releases.
 package backup
 
 import (
@@ -12,11 +13,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"connectrpc.com/connect"
 	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/proto"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/internal/controller/artifacts"
 	"cirrus.example/cirrus/internal/controller/credentials"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
@@ -51,13 +55,18 @@ type entry struct {
 
 type artifactName struct{ project, digest string }
 
-type revisionName struct {
-	serviceKey string
-	revision   uint64
+// userName names the revision or the base that uses an artifact.
+type userName struct {
+	// key is that of a service, or of a base if revision is zero.
+	key      string
+	revision uint64
 }
 
-func (n revisionName) String() string {
-	return fmt.Sprintf("%s %s", n.serviceKey, naming.Revision(n.revision))
+func (n userName) String() string {
+	if n.revision == 0 {
+		return "base " + n.key
+	}
+	return fmt.Sprintf("%s %s", n.key, naming.Revision(n.revision))
 }
 
 // Write writes the archive of one store revision to output. It omits an artifact of which
@@ -105,10 +114,11 @@ func Write(ctx context.Context, output io.Writer, s *store.Store, blobs *artifac
 }
 
 // readRecords reads into memory, so that compaction cannot overtake a slow client.
-func readRecords(ctx context.Context, s *store.Store, files credentials.Files) ([]entry, map[artifactName][]revisionName, error) {
-	cluster, revision := s.Cluster.Get(store.SingletonKey), s.GetRevision()
-	encodedHeader, headerError := json.Marshal(header{formatVersion, store.FormatVersion, cluster.Domain, naming.GetShardLayout(cluster).InitialCount, files})
-	entries, artifacts := []entry{{entryHeader, encodedHeader}}, map[artifactName][]revisionName{}
+func readRecords(ctx context.Context, s *store.Store, files credentials.Files) ([]entry, map[artifactName][]userName, error) {
+	revision := s.GetRevision()
+	cluster := s.Cluster.Get(store.SingletonKey) // Its format version only increases, so it covers the records at revision.
+	encodedHeader, headerError := json.Marshal(header{formatVersion, int(cluster.FormatVersion), cluster.Domain, naming.GetShardLayout(cluster).InitialCount, files})
+	entries, artifacts := []entry{{entryHeader, encodedHeader}}, map[artifactName][]userName{}
 	addRecord := func(key string, value []byte) error {
 		entries = append(entries, entry{entryRecords + "/" + key, value})
 		return nil
@@ -118,17 +128,32 @@ func readRecords(ctx context.Context, s *store.Store, files credentials.Files) (
 		project := naming.ResolveProjectID(key, record.ProjectId)
 		for _, retained := range record.Revisions {
 			name := artifactName{project, retained.ArtifactDigest}
-			artifacts[name] = append(artifacts[name], revisionName{key, retained.Revision})
+			artifacts[name] = append(artifacts[name], userName{key, retained.Revision})
 		}
 		return nil
 	})
-	return entries, artifacts, errors.Join(headerError, exportError, scanError)
+	baseError := s.Bases.Scan(ctx, "", revision, func(key string, record *controllerv1.BaseRecord) error {
+		name := artifactName{naming.BaseProject, record.ArtifactDigest}
+		artifacts[name] = append(artifacts[name], userName{key: key})
+		return nil
+	})
+	return entries, artifacts, errors.Join(headerError, exportError, scanError, baseError)
 }
 
 func writeArtifact(ctx context.Context, archive *tar.Writer, blobs *artifacts.Repository, name artifactName, isWritten map[string]bool) error {
-	digests, _, err := blobs.ListBlobs(ctx, name.project, name.digest)
+	key := store.FormatArtifactKey(name.project, name.digest)
+	if isWritten[entryArtifacts+"/"+key] {
+		return nil
+	}
+	digests, record, err := blobs.ListBlobs(ctx, name.project, name.digest)
 	if err != nil {
 		return err
+	}
+	for _, layerKey := range artifacts.ListLayerKeys(key, record) {
+		project, digest, _ := strings.Cut(layerKey, "/")
+		if err := writeArtifact(ctx, archive, blobs, artifactName{project, digest}, isWritten); err != nil {
+			return err
+		}
 	}
 	for _, digest := range digests {
 		entryName := entryBlobs + "/" + name.project + "/" + digest
@@ -144,7 +169,12 @@ func writeArtifact(ctx context.Context, archive *tar.Writer, blobs *artifacts.Re
 		}
 		isWritten[entryName] = true
 	}
-	return writeEntry(archive, entry{name: entryArtifacts + "/" + store.FormatArtifactKey(name.project, name.digest)})
+	content, err := proto.Marshal(record)
+	if err != nil {
+		return err
+	}
+	isWritten[entryArtifacts+"/"+key] = true
+	return writeEntry(archive, entry{entryArtifacts + "/" + key, content})
 }
 
 func writeEntry(archive *tar.Writer, next entry) error {

@@ -46,7 +46,7 @@ func (d *Deployer) Deploy(ctx context.Context, key string, request *cirrusv1.Dep
 		}
 		var releaseVerification func()
 		err = d.runStep(progress, StepStore, "storing the files", func() (err error) {
-			releaseVerification, err = d.config.Repository.Persist(ctx, projectID, spec.ArtifactDigest)
+			releaseVerification, err = d.persistFiles(ctx, a.txn, projectID, spec)
 			return err
 		})
 		if err != nil {

@@ -59,7 +59,9 @@ type Config struct {
 	DataKey    *seal.Key
 	// HashKey is the secret key of snapshot keys and request hashes.
 	HashKey []byte
-	Metrics prometheus.Registerer
+	// ListOutdatedControllers returns the members that have not confirmed their support of version.StoreFormat.
+	ListOutdatedControllers func(context.Context) []string
+	Metrics                 prometheus.Registerer
 }
 
 // Deployer is safe for concurrent use. Its callers call store.Store.Sync first.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"net/url"
 	"strings"
 	"time"
@@ -46,6 +47,7 @@ func newDefaultSettings() *cirrusv1.Settings {
 		QueueTimeout:        durationpb.New(0),
 		MemoryBytes:         new(int64(512 << 20)),
 		CpuMillicores:       new(int32(2000)),
+		Port:                new(int32(0)),
 		ReadinessPath:       new(""),
 		Warmup:              &cirrusv1.Warmup{},
 		AfterRestorePath:    new(""),
@@ -97,6 +99,7 @@ func validateSettings(settings *cirrusv1.Settings) error {
 		checkDuration("queue_timeout", settings.QueueTimeout, 0, time.Hour),
 		checkRange("memory", byteSize(settings.GetMemoryBytes()), 8<<20, 1<<40),
 		checkRange("cpu", float64(settings.GetCpuMillicores())/1000, 0.1, 64),
+		checkRange("port", settings.GetPort(), 0, math.MaxUint16),
 		checkDuration("boot_timeout", settings.BootTimeout, 100*time.Millisecond, maxBootTimeout),
 		checkDuration("shutdown_timeout", settings.ShutdownTimeout, 10*time.Millisecond, maxShutdownTimeout),
 		checkPath("readiness_path", cmp.Or(settings.GetReadinessPath(), "/")),

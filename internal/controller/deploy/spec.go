@@ -44,6 +44,9 @@ func (d *Deployer) mergeSpec(project string, base *controllerv1.RevisionSpec, re
 		Env:            map[string]string{},
 		SealedSecrets:  map[string][]byte{},
 	}
+	if err := mergeImage(spec, base, request); err != nil {
+		return nil, err
+	}
 	if len(request.Command) > 0 {
 		spec.Command = request.Command
 	}
@@ -96,7 +99,7 @@ func validateSpec(spec *controllerv1.RevisionSpec) error {
 	withoutRemovals := proto.CloneOf(spec)
 	pruneSecretVersions(withoutRemovals)
 	switch size := proto.Size(withoutRemovals); {
-	case len(spec.Command) == 0 || spec.Command[0] == "":
+	case spec.Image == "" && (len(spec.Command) == 0 || spec.Command[0] == ""): // See persistFiles for an image.
 		return errors.New("command is empty; give the command that starts the app")
 	case slices.ContainsFunc(spec.Command, func(argument string) bool { return strings.ContainsRune(argument, 0) }):
 		return errors.New("command contains a NUL character")
@@ -118,6 +121,7 @@ func (d *Deployer) buildBootSpec(record *clusterv1.ServiceRecord, spec *controll
 		SealedSecrets:    map[string][]byte{},
 		MemoryBytes:      uint64(spec.Settings.GetMemoryBytes()),
 		CpuMillicores:    uint32(spec.Settings.GetCpuMillicores()),
+		Port:             uint32(spec.Settings.GetPort()),
 		ReadinessPath:    spec.Settings.GetReadinessPath(),
 		AfterRestorePath: spec.Settings.GetAfterRestorePath(),
 		UsesH2C:          spec.Settings.GetProtocol() == "h2c",

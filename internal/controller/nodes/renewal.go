@@ -44,6 +44,11 @@ func (s *Service) Renew(ctx context.Context, message *connect.Request[membership
 			return nil, convertError(err)
 		}
 	}
+	formatVersion := s.store.Cluster.Get(store.SingletonKey).GetFormatVersion()
+	if request.Role == membership.RoleHost && max(request.StoreFormatVersion, store.InitialFormatVersion) < formatVersion {
+		return nil, connect.NewError(connect.CodeFailedPrecondition,
+			fmt.Errorf("host %s cannot run the services of this cluster, whose store has format version %d; upgrade it", request.Name, formatVersion))
+	}
 	// The heartbeat precedes the read, so that a slow store makes no node look silent.
 	s.heartbeats.recordHeartbeat(request.BuildHeartbeat(), time.Now())
 	if err := s.reads.waitForRead(ctx); err != nil {

@@ -175,6 +175,7 @@ func (s *Server) describeRevision(ctx context.Context, record *clusterv1.Service
 		Revision:        formatRevision(revision),
 		CreateTime:      getCreateTime(record, revision),
 		ArtifactDigest:  spec.ArtifactDigest,
+		Image:           spec.Image,
 		Command:         spec.Command,
 		Settings:        spec.Settings,
 		Env:             spec.Env,

@@ -56,7 +56,7 @@ func limitUploads(handler http.Handler, maxCount int64, stallTimeout time.Durati
 
 // FindMissingBlobs returns the blobs that the caller must upload.
 func (s *Server) FindMissingBlobs(ctx context.Context, request *cirrusv1.FindMissingBlobsRequest) (*cirrusv1.FindMissingBlobsResponse, error) {
-	project, err := s.AuthorizeProject(ctx, request.Project, access.ScopeDeploy)
+	project, err := s.authorizeUpload(ctx, request.Project)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func (s *Server) FindMissingBlobs(ctx context.Context, request *cirrusv1.FindMis
 
 // UploadBlob stores one blob until a deploy uses it.
 func (s *Server) UploadBlob(ctx context.Context, request *cirrusv1.UploadBlobRequest) (*cirrusv1.UploadBlobResponse, error) {
-	project, err := s.AuthorizeProject(ctx, request.Project, access.ScopeDeploy)
+	project, err := s.authorizeUpload(ctx, request.Project)
 	if err != nil {
 		return nil, err
 	}

@@ -126,6 +126,8 @@ func (m *Member) GetStatus(ctx context.Context, request *connect.Request[control
 		ProcessId:       m.processID,
 		IsMemberRunning: m.server.Load() != nil,
 		FeatureLevel:    featureLevel,
+
+		StoreFormatVersion: version.StoreFormat,
 	}
 	for _, member := range m.ListMembers() {
 		if member.Name == node.GetCaller(ctx).Name && member.Name != m.config.Name {
@@ -172,6 +174,17 @@ func (m *Member) IsUpgradeComplete(ctx context.Context) bool {
 	return !slices.ContainsFunc(m.ListMembers(), func(member *controllerv1.Member) bool {
 		return statuses[member.Name] == nil || statuses[member.Name].FeatureLevel < featureLevel
 	})
+}
+
+// ListOutdatedMembers returns the names of the members that do not answer, or do not support version.StoreFormat.
+func (m *Member) ListOutdatedMembers(ctx context.Context) (names []string) {
+	statuses := m.PollPeers(ctx, false)
+	for _, member := range m.ListMembers() {
+		if status := statuses[member.Name]; status == nil || status.StoreFormatVersion < version.StoreFormat {
+			names = append(names, member.Name)
+		}
+	}
+	return names
 }
 
 // requestStatuses polls the known controllers and, if none of them leads, the members that they

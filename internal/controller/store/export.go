@@ -25,7 +25,7 @@ func (s *Store) CreateCluster(ctx context.Context, domain string, shardCount uin
 	}
 	txn := s.Begin()
 	s.Cluster.Expect(txn, SingletonKey, 0)
-	s.Cluster.Put(txn, SingletonKey, &clusterv1.ClusterRecord{ClusterId: rand.Text(), Domain: domain, ShardCount: shardCount, FormatVersion: FormatVersion})
+	s.Cluster.Put(txn, SingletonKey, &clusterv1.ClusterRecord{ClusterId: rand.Text(), Domain: domain, ShardCount: shardCount, FormatVersion: InitialFormatVersion})
 	if _, err := txn.Commit(ctx); !errors.Is(err, ErrConflict) {
 		return err
 	}
@@ -44,6 +44,15 @@ func (s *Store) ReplaceClusterID(ctx context.Context) error {
 	s.Cluster.Put(txn, SingletonKey, record)
 	_, err := txn.Commit(ctx)
 	return err
+}
+
+// RaiseFormatVersion makes txn store formatVersion, unless the cluster has that or a higher one.
+func (s *Store) RaiseFormatVersion(txn *Transaction, formatVersion uint32) {
+	if record := proto.CloneOf(s.Cluster.Get(SingletonKey)); record.FormatVersion < formatVersion {
+		record.FormatVersion = formatVersion
+		s.Cluster.Expect(txn, SingletonKey, record.StoreRevision)
+		s.Cluster.Put(txn, SingletonKey, record)
+	}
 }
 
 // ValidateCluster checks the parameters of a new cluster.
@@ -65,7 +74,7 @@ type ExportFunc = func(key string, value []byte) error
 func (s *Store) Export(ctx context.Context, revision int64, visit ExportFunc) error {
 	for _, export := range []func(context.Context, int64, ExportFunc) error{
 		s.Services.export, s.Specs.blocks.export, s.Specs.unpacked.export, s.Operations.export, s.Domains.export,
-		s.Projects.export, s.Tokens.export, s.Usage.export, s.AcmeValues.export,
+		s.Projects.export, s.Tokens.export, s.Usage.export, s.AcmeValues.export, s.Bases.export,
 	} {
 		if err := export(ctx, revision, visit); err != nil {
 			return err

@@ -28,8 +28,8 @@ import (
 const (
 	// SingletonKey is the only key of the tables Cluster, Witnesses and Recorders.
 	SingletonKey = "singleton"
-	// FormatVersion identifies the keys and the encoding of the records.
-	FormatVersion = 1
+	// InitialFormatVersion identifies the keys and the encoding of a new cluster's records. See version.StoreFormat.
+	InitialFormatVersion = 1
 	// MaxOperationCount bounds the conditions, and the writes, of one transaction.
 	MaxOperationCount = 4096
 
@@ -49,6 +49,7 @@ type Store struct {
 	Services    *EncodedTable[*clusterv1.ServiceRecord]
 	Domains     *Table[*clusterv1.DomainRecord]
 	Artifacts   *Table[*controllerv1.ArtifactRecord]
+	Bases       *Table[*controllerv1.BaseRecord]
 	Projects    *Table[*controllerv1.ProjectRecord]
 	Tokens      *Table[*controllerv1.TokenRecord]
 	Usage       *EncodedTable[*controllerv1.UsageRecord]
@@ -109,6 +110,7 @@ func (s *Store) defineTables() {
 	s.Services = newEncodedTable[*clusterv1.ServiceRecord](s, "services", "generation", "create_revision")
 	s.Domains = newTable[*clusterv1.DomainRecord](s, "domains")
 	s.Artifacts = newTable[*controllerv1.ArtifactRecord](s, "artifacts")
+	s.Bases = newTable[*controllerv1.BaseRecord](s, "bases")
 	s.Projects = newTable[*controllerv1.ProjectRecord](s, "projects")
 	s.Tokens = newTable[*controllerv1.TokenRecord](s, "tokens")
 	s.Usage = newEncodedTable[*controllerv1.UsageRecord](s, "usage")

@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/membership"
 	"cirrus.example/cirrus/internal/membership/wire"
+	"cirrus.example/cirrus/internal/util/version"
 )
 
 // deregisterIntervalCount is the number of Timing.RenewInterval periods that Deregister
@@ -135,6 +136,8 @@ func New(config Config) (*Agent, error) {
 		ClientAddress:    config.ClientAddress,
 		TLSClientAddress: config.TLSClientAddress,
 		Version:          config.Version,
+
+		StoreFormatVersion: version.StoreFormat,
 	}
 	return &Agent{
 		config:            config,

@@ -45,6 +45,7 @@ func EncodeRenewRequest(request membership.RenewRequest) *membershipv1.RenewRequ
 		WitnessVersion:   request.WitnessVersion,
 
 		ConflictingIncarnation: request.ConflictingIncarnation,
+		StoreFormatVersion:     request.StoreFormatVersion,
 	}
 }
 
@@ -67,6 +68,8 @@ func DecodeRenewRequest(message *membershipv1.RenewRequest, sender pki.Peer, sou
 			ClientAddress:    message.GetClientAddress(),
 			TLSClientAddress: message.GetTlsClientAddress(),
 			Version:          message.GetVersion(),
+
+			StoreFormatVersion: message.GetStoreFormatVersion(),
 		},
 		Incarnation:            message.GetIncarnation(),
 		Phase:                  membership.Phase(message.GetPhase()),

@@ -42,6 +42,7 @@ func EncodeRecord(record membership.Record) *clusterv1.NodeRecord {
 		DrainRequested:     record.DrainRequested,
 		RemovalRequested:   record.RemovalRequested,
 		DeclaredGone:       record.DeclaredGone,
+		StoreFormatVersion: record.StoreFormatVersion,
 	}
 }
 
@@ -67,6 +68,8 @@ func DecodeRecord(message *clusterv1.NodeRecord) membership.Record {
 			ClientAddress:    message.ClientAddress,
 			TLSClientAddress: message.TlsClientAddress,
 			Version:          message.Version,
+
+			StoreFormatVersion: message.StoreFormatVersion,
 		},
 		Revision:          message.StoreRevision,
 		Incarnation:       message.Incarnation,

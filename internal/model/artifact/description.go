@@ -68,6 +68,3 @@ func describeBlobFiles(blobs []Blob) (*Manifest, error) {
 	}
 	return manifest, nil
 }
-
-// IsDirectory reports whether m lists the files of a directory, and not those that store a layer or an image.
-func (m *Manifest) IsDirectory() bool { return m.Version == manifestVersion }

@@ -7,6 +7,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // Limits of one image. MaxTotalSize applies to the sum of its layers, and MaxEntryCount to each.
@@ -32,6 +34,14 @@ type LayerReference struct {
 	Digest string `json:"digest"`
 	// IsPublished means that the layer belongs to a base of the operator, and not to the image's project.
 	IsPublished bool `json:"published,omitempty"`
+}
+
+// GetProject returns the project that stores the layer, given that of the image.
+func (l LayerReference) GetProject(imageProject string) string {
+	if l.IsPublished {
+		return naming.BaseProject
+	}
+	return imageProject
 }
 
 // ImageConfig has the parts of an OCI image's configuration that apply to an instance.

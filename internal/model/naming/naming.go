@@ -33,6 +33,17 @@ func ValidateName(parameter, name string) error {
 	return nil
 }
 
+// BaseProject owns the artifacts of the bases, which all projects may use. It is no valid name or ID of a project.
+const BaseProject = "_bases"
+
+// ValidateArtifactProject accepts the name or ID of a project, and BaseProject.
+func ValidateArtifactProject(project string) error {
+	if project == BaseProject {
+		return nil
+	}
+	return ValidateName("project", project)
+}
+
 // JoinKey returns the cluster-wide key of a service: NAME in the default
 // project and NAME.PROJECT in any other. The service answers at KEY.DOMAIN.
 func JoinKey(project, name string) string {

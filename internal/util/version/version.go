@@ -7,6 +7,10 @@ import "runtime/debug"
 // escrow messages. Nodes with different values refuse each other.
 const Protocol = 2
 
+// StoreFormat is the highest format version of a cluster's store that this build supports. Version 2 adds
+// images, bases and the setting port. A cluster stays at version 1 until it first stores one of those.
+const StoreFormat = 2
+
 // release is set by scripts/release through the linker.
 var release string
 

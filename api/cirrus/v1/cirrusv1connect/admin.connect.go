@@ -57,6 +57,10 @@ const (
 	// AdminServiceRevokeTokenProcedure is the fully-qualified name of the AdminService's RevokeToken
 	// RPC.
 	AdminServiceRevokeTokenProcedure = "/cirrus.v1.AdminService/RevokeToken"
+	// AdminServiceSetBaseProcedure is the fully-qualified name of the AdminService's SetBase RPC.
+	AdminServiceSetBaseProcedure = "/cirrus.v1.AdminService/SetBase"
+	// AdminServiceDeleteBaseProcedure is the fully-qualified name of the AdminService's DeleteBase RPC.
+	AdminServiceDeleteBaseProcedure = "/cirrus.v1.AdminService/DeleteBase"
 	// AdminServiceCreateBackupProcedure is the fully-qualified name of the AdminService's CreateBackup
 	// RPC.
 	AdminServiceCreateBackupProcedure = "/cirrus.v1.AdminService/CreateBackup"
@@ -80,6 +84,10 @@ type AdminServiceClient interface {
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error)
+	// Publishes an image as a base, or replaces the base with that name.
+	SetBase(context.Context, *v1.SetBaseRequest) (*v1.Base, error)
+	// Withdraws a base from new deploys. Its layers stay while a revision uses them.
+	DeleteBase(context.Context, *v1.DeleteBaseRequest) (*v1.DeleteBaseResponse, error)
 	// Streams an unencrypted archive of the records, the artifacts and the cluster's keys.
 	CreateBackup(context.Context, *v1.CreateBackupRequest) (*connect.ServerStreamForClient[v1.BackupChunk], error)
 }
@@ -152,6 +160,18 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("RevokeToken")),
 			connect.WithClientOptions(opts...),
 		),
+		setBase: connect.NewClient[v1.SetBaseRequest, v1.Base](
+			httpClient,
+			baseURL+AdminServiceSetBaseProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("SetBase")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteBase: connect.NewClient[v1.DeleteBaseRequest, v1.DeleteBaseResponse](
+			httpClient,
+			baseURL+AdminServiceDeleteBaseProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("DeleteBase")),
+			connect.WithClientOptions(opts...),
+		),
 		createBackup: connect.NewClient[v1.CreateBackupRequest, v1.BackupChunk](
 			httpClient,
 			baseURL+AdminServiceCreateBackupProcedure,
@@ -172,6 +192,8 @@ type adminServiceClient struct {
 	createToken   *connect.Client[v1.CreateTokenRequest, v1.CreateTokenResponse]
 	listTokens    *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
 	revokeToken   *connect.Client[v1.RevokeTokenRequest, v1.RevokeTokenResponse]
+	setBase       *connect.Client[v1.SetBaseRequest, v1.Base]
+	deleteBase    *connect.Client[v1.DeleteBaseRequest, v1.DeleteBaseResponse]
 	createBackup  *connect.Client[v1.CreateBackupRequest, v1.BackupChunk]
 }
 
@@ -256,6 +278,24 @@ func (c *adminServiceClient) RevokeToken(ctx context.Context, req *v1.RevokeToke
 	return nil, err
 }
 
+// SetBase calls cirrus.v1.AdminService.SetBase.
+func (c *adminServiceClient) SetBase(ctx context.Context, req *v1.SetBaseRequest) (*v1.Base, error) {
+	response, err := c.setBase.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeleteBase calls cirrus.v1.AdminService.DeleteBase.
+func (c *adminServiceClient) DeleteBase(ctx context.Context, req *v1.DeleteBaseRequest) (*v1.DeleteBaseResponse, error) {
+	response, err := c.deleteBase.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // CreateBackup calls cirrus.v1.AdminService.CreateBackup.
 func (c *adminServiceClient) CreateBackup(ctx context.Context, req *v1.CreateBackupRequest) (*connect.ServerStreamForClient[v1.BackupChunk], error) {
 	return c.createBackup.CallServerStream(ctx, connect.NewRequest(req))
@@ -277,6 +317,10 @@ type AdminServiceHandler interface {
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error)
+	// Publishes an image as a base, or replaces the base with that name.
+	SetBase(context.Context, *v1.SetBaseRequest) (*v1.Base, error)
+	// Withdraws a base from new deploys. Its layers stay while a revision uses them.
+	DeleteBase(context.Context, *v1.DeleteBaseRequest) (*v1.DeleteBaseResponse, error)
 	// Streams an unencrypted archive of the records, the artifacts and the cluster's keys.
 	CreateBackup(context.Context, *v1.CreateBackupRequest, *connect.ServerStream[v1.BackupChunk]) error
 }
@@ -345,6 +389,18 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("RevokeToken")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceSetBaseHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceSetBaseProcedure,
+		svc.SetBase,
+		connect.WithSchema(adminServiceMethods.ByName("SetBase")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceDeleteBaseHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceDeleteBaseProcedure,
+		svc.DeleteBase,
+		connect.WithSchema(adminServiceMethods.ByName("DeleteBase")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceCreateBackupHandler := connect.NewServerStreamHandlerSimple(
 		AdminServiceCreateBackupProcedure,
 		svc.CreateBackup,
@@ -371,6 +427,10 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceListTokensHandler.ServeHTTP(w, r)
 		case AdminServiceRevokeTokenProcedure:
 			adminServiceRevokeTokenHandler.ServeHTTP(w, r)
+		case AdminServiceSetBaseProcedure:
+			adminServiceSetBaseHandler.ServeHTTP(w, r)
+		case AdminServiceDeleteBaseProcedure:
+			adminServiceDeleteBaseHandler.ServeHTTP(w, r)
 		case AdminServiceCreateBackupProcedure:
 			adminServiceCreateBackupHandler.ServeHTTP(w, r)
 		default:
@@ -416,6 +476,14 @@ func (UnimplementedAdminServiceHandler) ListTokens(context.Context, *v1.ListToke
 
 func (UnimplementedAdminServiceHandler) RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.AdminService.RevokeToken is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) SetBase(context.Context, *v1.SetBaseRequest) (*v1.Base, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.AdminService.SetBase is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) DeleteBase(context.Context, *v1.DeleteBaseRequest) (*v1.DeleteBaseResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.AdminService.DeleteBase is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) CreateBackup(context.Context, *v1.CreateBackupRequest, *connect.ServerStream[v1.BackupChunk]) error {

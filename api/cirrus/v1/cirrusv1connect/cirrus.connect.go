@@ -46,6 +46,11 @@ const (
 	// CirrusServiceUploadBlobProcedure is the fully-qualified name of the CirrusService's UploadBlob
 	// RPC.
 	CirrusServiceUploadBlobProcedure = "/cirrus.v1.CirrusService/UploadBlob"
+	// CirrusServiceFindLayersProcedure is the fully-qualified name of the CirrusService's FindLayers
+	// RPC.
+	CirrusServiceFindLayersProcedure = "/cirrus.v1.CirrusService/FindLayers"
+	// CirrusServiceListBasesProcedure is the fully-qualified name of the CirrusService's ListBases RPC.
+	CirrusServiceListBasesProcedure = "/cirrus.v1.CirrusService/ListBases"
 	// CirrusServiceDeployProcedure is the fully-qualified name of the CirrusService's Deploy RPC.
 	CirrusServiceDeployProcedure = "/cirrus.v1.CirrusService/Deploy"
 	// CirrusServiceDeployWithProgressProcedure is the fully-qualified name of the CirrusService's
@@ -97,6 +102,9 @@ type CirrusServiceClient interface {
 	GetIdentity(context.Context, *v1.GetIdentityRequest) (*v1.GetIdentityResponse, error)
 	FindMissingBlobs(context.Context, *v1.FindMissingBlobsRequest) (*v1.FindMissingBlobsResponse, error)
 	UploadBlob(context.Context, *v1.UploadBlobRequest) (*v1.UploadBlobResponse, error)
+	// Returns the layers of an image that the project or a base already has.
+	FindLayers(context.Context, *v1.FindLayersRequest) (*v1.FindLayersResponse, error)
+	ListBases(context.Context, *v1.ListBasesRequest) (*v1.ListBasesResponse, error)
 	// Creates a revision. Success is the acknowledgement: the revision is durable,
 	// and new connections reach it. After the code unavailable or a broken connection,
 	// repeat the request with the same idempotency_key on any controller.
@@ -151,6 +159,20 @@ func NewCirrusServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+CirrusServiceUploadBlobProcedure,
 			connect.WithSchema(cirrusServiceMethods.ByName("UploadBlob")),
+			connect.WithClientOptions(opts...),
+		),
+		findLayers: connect.NewClient[v1.FindLayersRequest, v1.FindLayersResponse](
+			httpClient,
+			baseURL+CirrusServiceFindLayersProcedure,
+			connect.WithSchema(cirrusServiceMethods.ByName("FindLayers")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listBases: connect.NewClient[v1.ListBasesRequest, v1.ListBasesResponse](
+			httpClient,
+			baseURL+CirrusServiceListBasesProcedure,
+			connect.WithSchema(cirrusServiceMethods.ByName("ListBases")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		deploy: connect.NewClient[v1.DeployRequest, v1.DeployResponse](
@@ -265,6 +287,8 @@ type cirrusServiceClient struct {
 	getIdentity        *connect.Client[v1.GetIdentityRequest, v1.GetIdentityResponse]
 	findMissingBlobs   *connect.Client[v1.FindMissingBlobsRequest, v1.FindMissingBlobsResponse]
 	uploadBlob         *connect.Client[v1.UploadBlobRequest, v1.UploadBlobResponse]
+	findLayers         *connect.Client[v1.FindLayersRequest, v1.FindLayersResponse]
+	listBases          *connect.Client[v1.ListBasesRequest, v1.ListBasesResponse]
 	deploy             *connect.Client[v1.DeployRequest, v1.DeployResponse]
 	deployWithProgress *connect.Client[v1.DeployRequest, v1.DeployEvent]
 	rollback           *connect.Client[v1.RollbackRequest, v1.DeployResponse]
@@ -304,6 +328,24 @@ func (c *cirrusServiceClient) FindMissingBlobs(ctx context.Context, req *v1.Find
 // UploadBlob calls cirrus.v1.CirrusService.UploadBlob.
 func (c *cirrusServiceClient) UploadBlob(ctx context.Context, req *v1.UploadBlobRequest) (*v1.UploadBlobResponse, error) {
 	response, err := c.uploadBlob.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FindLayers calls cirrus.v1.CirrusService.FindLayers.
+func (c *cirrusServiceClient) FindLayers(ctx context.Context, req *v1.FindLayersRequest) (*v1.FindLayersResponse, error) {
+	response, err := c.findLayers.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListBases calls cirrus.v1.CirrusService.ListBases.
+func (c *cirrusServiceClient) ListBases(ctx context.Context, req *v1.ListBasesRequest) (*v1.ListBasesResponse, error) {
+	response, err := c.listBases.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -452,6 +494,9 @@ type CirrusServiceHandler interface {
 	GetIdentity(context.Context, *v1.GetIdentityRequest) (*v1.GetIdentityResponse, error)
 	FindMissingBlobs(context.Context, *v1.FindMissingBlobsRequest) (*v1.FindMissingBlobsResponse, error)
 	UploadBlob(context.Context, *v1.UploadBlobRequest) (*v1.UploadBlobResponse, error)
+	// Returns the layers of an image that the project or a base already has.
+	FindLayers(context.Context, *v1.FindLayersRequest) (*v1.FindLayersResponse, error)
+	ListBases(context.Context, *v1.ListBasesRequest) (*v1.ListBasesResponse, error)
 	// Creates a revision. Success is the acknowledgement: the revision is durable,
 	// and new connections reach it. After the code unavailable or a broken connection,
 	// repeat the request with the same idempotency_key on any controller.
@@ -502,6 +547,20 @@ func NewCirrusServiceHandler(svc CirrusServiceHandler, opts ...connect.HandlerOp
 		CirrusServiceUploadBlobProcedure,
 		svc.UploadBlob,
 		connect.WithSchema(cirrusServiceMethods.ByName("UploadBlob")),
+		connect.WithHandlerOptions(opts...),
+	)
+	cirrusServiceFindLayersHandler := connect.NewUnaryHandlerSimple(
+		CirrusServiceFindLayersProcedure,
+		svc.FindLayers,
+		connect.WithSchema(cirrusServiceMethods.ByName("FindLayers")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	cirrusServiceListBasesHandler := connect.NewUnaryHandlerSimple(
+		CirrusServiceListBasesProcedure,
+		svc.ListBases,
+		connect.WithSchema(cirrusServiceMethods.ByName("ListBases")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	cirrusServiceDeployHandler := connect.NewUnaryHandlerSimple(
@@ -616,6 +675,10 @@ func NewCirrusServiceHandler(svc CirrusServiceHandler, opts ...connect.HandlerOp
 			cirrusServiceFindMissingBlobsHandler.ServeHTTP(w, r)
 		case CirrusServiceUploadBlobProcedure:
 			cirrusServiceUploadBlobHandler.ServeHTTP(w, r)
+		case CirrusServiceFindLayersProcedure:
+			cirrusServiceFindLayersHandler.ServeHTTP(w, r)
+		case CirrusServiceListBasesProcedure:
+			cirrusServiceListBasesHandler.ServeHTTP(w, r)
 		case CirrusServiceDeployProcedure:
 			cirrusServiceDeployHandler.ServeHTTP(w, r)
 		case CirrusServiceDeployWithProgressProcedure:
@@ -667,6 +730,14 @@ func (UnimplementedCirrusServiceHandler) FindMissingBlobs(context.Context, *v1.F
 
 func (UnimplementedCirrusServiceHandler) UploadBlob(context.Context, *v1.UploadBlobRequest) (*v1.UploadBlobResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.CirrusService.UploadBlob is not implemented"))
+}
+
+func (UnimplementedCirrusServiceHandler) FindLayers(context.Context, *v1.FindLayersRequest) (*v1.FindLayersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.CirrusService.FindLayers is not implemented"))
+}
+
+func (UnimplementedCirrusServiceHandler) ListBases(context.Context, *v1.ListBasesRequest) (*v1.ListBasesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.CirrusService.ListBases is not implemented"))
 }
 
 func (UnimplementedCirrusServiceHandler) Deploy(context.Context, *v1.DeployRequest) (*v1.DeployResponse, error) {
