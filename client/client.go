@@ -1,7 +1,7 @@
 // Package client is the Go client of the Cirrus API.
 //
-// A Client has every call of the API as a method, and adds DeployDirectory,
-// which uploads an app and deploys it through controller failures.
+// A Client has every call of the API as a method, and adds DeployImage and DeployDirectory,
+// which upload an app and deploy it through controller failures.
 package client
 
 import (

@@ -19,7 +19,8 @@ func init() {
 
 func newDeployCommand() *cobra.Command {
 	var flags revisionFlags
-	command := newProjectCommand("deploy [NAME [DIR]] [flags] [-- COMMAND [ARG...]]", "Upload a directory and make it a service's new revision", limitArgumentsBeforeDash(0, 2),
+	var image imageFlags
+	command := newProjectCommand("deploy [NAME [DIR]] [flags] [-- COMMAND [ARG...]]", "Upload an image or a directory and make it a service's new revision", limitArgumentsBeforeDash(0, 2),
 		func(ctx context.Context, call *invocation) error {
 			positional, _ := splitAtDash(flags.command, call.arguments)
 			directory := "."
@@ -36,7 +37,7 @@ func newDeployCommand() *cobra.Command {
 			if err := flags.apply(file, call); err != nil {
 				return err
 			}
-			result, err := call.DeployDirectory(ctx, directory, file.Request, call.printProgress)
+			result, err := image.deployFiles(ctx, call, file, directory, len(positional) == 2)
 			if err != nil {
 				return fmt.Errorf("%s%w", file.Locate(getRefusalMessage(err)), err)
 			}
@@ -44,17 +45,20 @@ func newDeployCommand() *cobra.Command {
 		})
 	command.Long = "Upload DIR (default: the current directory), run COMMAND in a copy of it until it listens on $PORT, and snapshot it.\n" +
 		"An app that cannot be cloned from its snapshot, such as one with a database connection, boots instead, and is suspended when idle.\n" +
+		"With --image, deploy that image instead. COMMAND then replaces its CMD, and DIR, if it is given, is put in its WORKDIR.\n" +
 		"Flags override DIR/cirrus.toml. A key that was deleted from that file is unset; any other value that neither sets is kept."
-	command.Example = "  cirrus deploy hello . --idle-timeout 5s -- node server.js"
+	command.Example = "  cirrus deploy web --image registry.example.com/web:1.4\n  cirrus deploy hello . --idle-timeout 5s -- node server.js"
 	flags.register(command)
+	image.register(command)
 	return command
 }
 
 // revisionFlags are the flags and arguments that describe a new revision.
 type revisionFlags struct {
-	command   *cobra.Command
-	values    [][]string // by index in appconfig.Options
-	noTraffic bool
+	command      *cobra.Command
+	values       [][]string // by index in appconfig.Options
+	noTraffic    bool
+	resetCommand bool
 }
 
 func (f *revisionFlags) register(command *cobra.Command) {
@@ -65,6 +69,7 @@ func (f *revisionFlags) register(command *cobra.Command) {
 		command.Flags().Lookup(option.Flag).NoOptDefVal = option.ImplicitValue
 	}
 	command.Flags().BoolVar(&f.noTraffic, "no-traffic", false, "keep traffic where it is; the new revision answers at its preview URL")
+	command.Flags().BoolVar(&f.resetCommand, "reset-command", false, "remove the earlier COMMAND, so that the image's CMD applies")
 }
 
 // apply overrides file.Request with the command line.
@@ -80,7 +85,7 @@ func (f *revisionFlags) apply(file *appconfig.File, call *invocation) error {
 		request.Command = appCommand
 	}
 	request.Project = cmp.Or(call.project, request.Project)
-	request.NoTraffic = f.noTraffic
+	request.NoTraffic, request.ResetCommand = f.noTraffic, f.resetCommand
 	for index, option := range appconfig.Options {
 		if len(f.values[index]) > 0 {
 			if err := file.Override(option, f.values[index]); err != nil {

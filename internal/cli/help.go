@@ -14,8 +14,8 @@ var helpSections = []struct {
 	commandNames []string
 }{
 	{"Deploy services:", []string{"deploy", "update", "restart", "traffic", "rollback", "preview", "delete", "domain"}},
-	{"Inspect services:", []string{"services", "status", "revisions", "metrics", "leases", "logs", "usage", "domains"}},
-	{"Administer a cluster:", []string{"nodes", "node", "projects", "project", "tokens", "token", "backup"}},
+	{"Inspect services:", []string{"services", "status", "revisions", "metrics", "leases", "logs", "usage", "domains", "bases"}},
+	{"Administer a cluster:", []string{"nodes", "node", "projects", "project", "tokens", "token", "base", "backup"}},
 	{"Run nodes:", []string{"dev", "init", "join", "controller", "router", "host", "restore", "recover"}},
 }
 

@@ -39,6 +39,7 @@ import (
 	"cirrus.example/cirrus/internal/host/peers"
 	"cirrus.example/cirrus/internal/host/provision"
 	"cirrus.example/cirrus/internal/host/snapshots"
+	"cirrus.example/cirrus/internal/host/storage/images"
 	"cirrus.example/cirrus/internal/host/suspension"
 	"cirrus.example/cirrus/internal/host/telemetry"
 	"cirrus.example/cirrus/internal/host/usage"
@@ -59,6 +60,7 @@ type host struct {
 	controllers     *clusterclient.Client
 	artifacts       *dircache.Cache
 	checker         *artifactcheck.Checker
+	images          *images.Store
 
 	follower    *clusterclient.Follower
 	catalog     *catalog.Catalog
@@ -178,7 +180,8 @@ func (h *host) openArtifacts(ctx context.Context) (err error) {
 		FetchBlob:         h.controllers.FetchBlob,
 		Metrics:           h.metrics,
 	})
-	return nil
+	h.images, err = images.Open(ctx, filepath.Join(h.config.DataDir, "trees-v1"), h.artifacts, h.checker)
+	return err
 }
 
 func (h *host) getSnapshotDirectory() string { return filepath.Join(h.config.DataDir, "snapshots") }
@@ -216,6 +219,7 @@ func (h *host) openStorage(ctx context.Context, dataKey *seal.Key) (err error) {
 		GarbageDelay: h.config.GarbageDelay,
 		BeginBoot:    h.suspensions.BeginBoot,
 		Checker:      h.checker,
+		Images:       h.images,
 		Disk: &provision.DiskConfig{
 			ReadSpace:     func() (used, free provision.DiskSpace, err error) { return provision.ReadDiskSpace(h.config.DataDir) },
 			FetchManifest: h.controllers.FetchManifest,

@@ -81,6 +81,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		Descriptors:           h.quotas.Descriptors,
 		SocketMemory:          h.quotas.SocketMemory,
 		ArtifactReader:        h.checker,
+		ImageReader:           h.images,
 		Logger:                slog.Default(),
 	}
 	processes, err := process.New(driverConfig)

@@ -623,6 +623,8 @@ type DeployRequest struct {
 	ArtifactDigest string `protobuf:"bytes,3,opt,name=artifact_digest,json=artifactDigest,proto3" json:"artifact_digest,omitempty"`
 	// Set if artifact_digest names an image: the reference from which the client read it. No node contacts a registry.
 	Image string `protobuf:"bytes,60,opt,name=image,proto3" json:"image,omitempty"`
+	// Lets a directory replace an image. Without it, a forgotten image cannot change the app's runtime.
+	ResetImage bool `protobuf:"varint,62,opt,name=reset_image,json=resetImage,proto3" json:"reset_image,omitempty"`
 	// Empty keeps the earlier command, unless an image replaces a directory. In an image, it replaces CMD.
 	Command []string `protobuf:"bytes,4,rep,name=command,proto3" json:"command,omitempty"`
 	// Remove the earlier command, so that the image's CMD applies.
@@ -704,6 +706,13 @@ func (x *DeployRequest) GetImage() string {
 		return x.Image
 	}
 	return ""
+}
+
+func (x *DeployRequest) GetResetImage() bool {
+	if x != nil {
+		return x.ResetImage
+	}
+	return false
 }
 
 func (x *DeployRequest) GetCommand() []string {
@@ -3469,12 +3478,14 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x18.cirrus.v1.WarmupRequestR\brequests\"9\n" +
 	"\rWarmupRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x05R\x05count\"\x97\x05\n" +
+	"\x05count\x18\x02 \x01(\x05R\x05count\"\xb8\x05\n" +
 	"\rDeployRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12'\n" +
 	"\x0fartifact_digest\x18\x03 \x01(\tR\x0eartifactDigest\x12\x14\n" +
-	"\x05image\x18< \x01(\tR\x05image\x12\x18\n" +
+	"\x05image\x18< \x01(\tR\x05image\x12\x1f\n" +
+	"\vreset_image\x18> \x01(\bR\n" +
+	"resetImage\x12\x18\n" +
 	"\acommand\x18\x04 \x03(\tR\acommand\x12#\n" +
 	"\rreset_command\x18= \x01(\bR\fresetCommand\x12/\n" +
 	"\bsettings\x18\x05 \x01(\v2\x13.cirrus.v1.SettingsR\bsettings\x123\n" +

@@ -110,12 +110,7 @@ func (r *Repository) FindLayers(project string, diffIDs []string) (layers []*cir
 	if err := rpcerror.CheckArguments(artifact.CheckLayerCount(len(diffIDs))); err != nil {
 		return nil, err
 	}
-	published := map[string]*cirrusv1.StoredLayer{}
-	for _, base := range r.config.Store.Bases.List() {
-		for _, layer := range r.ListBaseLayers(base) {
-			published[layer.DiffId] = layer
-		}
-	}
+	published := r.ListPublishedLayers()
 	for _, diffID := range diffIDs {
 		if err := rpcerror.CheckArguments(artifact.ValidateDigest(diffID)); err != nil {
 			return nil, err
@@ -127,6 +122,17 @@ func (r *Repository) FindLayers(project string, diffIDs []string) (layers []*cir
 		}
 	}
 	return layers, nil
+}
+
+// ListPublishedLayers returns the layers of all bases by DiffID.
+func (r *Repository) ListPublishedLayers() map[string]*cirrusv1.StoredLayer {
+	published := map[string]*cirrusv1.StoredLayer{}
+	for _, base := range r.config.Store.Bases.List() {
+		for _, layer := range r.ListBaseLayers(base) {
+			published[layer.DiffId] = layer
+		}
+	}
+	return published
 }
 
 // ListBaseLayers returns the layers of base in order.

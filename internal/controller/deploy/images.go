@@ -38,6 +38,8 @@ func mergeImage(spec, base *controllerv1.RevisionSpec, request *cirrusv1.DeployR
 		spec.Command = nil
 	}
 	switch {
+	case spec.Image == "" && base.Image != "" && !request.ResetImage:
+		return rpcerror.NewFailedPrecondition("the service runs on the image %s; name an image again, or use --no-image for the host's system files", base.Image)
 	case request.Image == "":
 		return nil
 	case request.ArtifactDigest == "":

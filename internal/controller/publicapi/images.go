@@ -2,14 +2,19 @@ package publicapi
 
 import (
 	"context"
+	"net/http"
 	"slices"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/internal/controller/access"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
+	"cirrus.example/cirrus/internal/model/artifact"
+	"cirrus.example/cirrus/internal/model/imagesource"
 	"cirrus.example/cirrus/internal/model/naming"
 )
+
+const imagesPath = "/v1/images"
 
 // authorizeUpload is AuthorizeProject, but also lets an admin upload to naming.BaseProject.
 func (s *Server) authorizeUpload(ctx context.Context, project string) (string, error) {
@@ -30,6 +35,29 @@ func (s *Server) FindLayers(ctx context.Context, request *cirrusv1.FindLayersReq
 	}
 	layers, err := s.Repository.FindLayers(s.Store.GetProjectID(project), request.DiffIds)
 	return &cirrusv1.FindLayersResponse{Layers: layers}, err
+}
+
+// importImage is an archiveHandler. The image uses the published layers, whose uploaded copies become garbage.
+func (s *Server) importImage(r *http.Request, putBlob func(digest string, data []byte) error) (*archiveResponse, error) {
+	putContent := func(digest string, content []byte) error { return putBlob(digest, artifact.EncodeBlob(content)) }
+	source, digests, err := imagesource.ImportArchive(r.Context(), r.Body, putContent)
+	if err != nil {
+		return nil, err
+	}
+	image, published := &artifact.Image{Config: source.Config}, s.Repository.ListPublishedLayers()
+	for index, layer := range source.Layers {
+		reference := artifact.LayerReference{Digest: digests[index]}
+		if found := published[layer.DiffID]; found != nil {
+			reference = artifact.LayerReference{Digest: found.Digest, IsPublished: true}
+		}
+		image.Layers = append(image.Layers, reference)
+	}
+	content, err := image.Encode()
+	if err != nil {
+		return nil, err
+	}
+	digest := artifact.ComputeDigest(content)
+	return &archiveResponse{ArtifactDigest: digest, Image: source.Reference}, putContent(digest, content)
 }
 
 // SetBase publishes an uploaded image.

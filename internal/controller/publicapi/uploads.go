@@ -82,12 +82,21 @@ func (s *Server) putBlob(project, projectID, digest string, data []byte) error {
 
 type archiveResponse struct {
 	ArtifactDigest      string   `json:"artifactDigest"`
+	Image               string   `json:"image,omitempty"`
 	ExcludedCredentials []string `json:"excludedCredentials,omitempty"`
 }
 
-// uploadArchive converts a tar archive to an artifact, for clients such as curl that cannot build a manifest.
+// archiveHandler converts a tar archive to an artifact, for clients such as curl that cannot build a manifest.
+// putBlob takes encoded blobs.
+type archiveHandler func(r *http.Request, putBlob func(digest string, data []byte) error) (*archiveResponse, error)
+
+// uploadArchive serves the archives of directories and of images, which share one limit of concurrent uploads.
 func (s *Server) uploadArchive(w http.ResponseWriter, r *http.Request) {
-	response, err := s.importArchive(r)
+	convert := importDirectory
+	if r.URL.Path == imagesPath {
+		convert = s.importImage
+	}
+	response, err := s.importArchive(r, convert)
 	if err != nil {
 		r.Header.Set("Content-Type", "application/json") // The request's type selects the format of the error.
 		_ = connect.NewErrorWriter().Write(w, r, err)
@@ -97,18 +106,14 @@ func (s *Server) uploadArchive(w http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(w).Encode(response)
 }
 
-func (s *Server) importArchive(r *http.Request) (*archiveResponse, error) {
+func (s *Server) importArchive(r *http.Request, convert archiveHandler) (*archiveResponse, error) {
 	project, err := s.AuthorizeProject(r.Context(), r.URL.Query().Get("project"), access.ScopeDeploy)
 	if err != nil {
 		return nil, err
 	}
-	filter, includedPaths := &appconfig.Filter{}, r.URL.Query()["include"]
-	shouldExclude := func(path string, isDirectory bool) bool {
-		return !slices.Contains(includedPaths, path) && filter.ShouldExclude(path, isDirectory)
-	}
 	projectID := s.Store.GetProjectID(project)
 	var storeError error
-	digest, err := artifact.ImportTar(r.Body, shouldExclude, func(digest string, data []byte) error {
+	response, err := convert(r, func(digest string, data []byte) error {
 		storeError = s.Reauthenticate(r.Context())
 		if storeError == nil {
 			storeError = s.putBlob(project, projectID, digest, data)
@@ -121,5 +126,14 @@ func (s *Server) importArchive(r *http.Request) (*archiveResponse, error) {
 	if connect.CodeOf(err) == connect.CodeUnavailable { // The upload stalled; the archive may be valid.
 		return nil, err
 	}
-	return &archiveResponse{digest, filter.ExcludedCredentials}, rpcerror.CheckArguments(err)
+	return response, rpcerror.CheckArguments(err)
+}
+
+func importDirectory(r *http.Request, putBlob func(digest string, data []byte) error) (*archiveResponse, error) {
+	filter, includedPaths := &appconfig.Filter{}, r.URL.Query()["include"]
+	shouldExclude := func(path string, isDirectory bool) bool {
+		return !slices.Contains(includedPaths, path) && filter.ShouldExclude(path, isDirectory)
+	}
+	digest, err := artifact.ImportTar(r.Body, shouldExclude, putBlob)
+	return &archiveResponse{ArtifactDigest: digest, ExcludedCredentials: filter.ExcludedCredentials}, err
 }

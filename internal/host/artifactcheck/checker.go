@@ -79,7 +79,7 @@ func (c *Checker) RecordExtraction(key, directory string) error {
 		return fmt.Errorf("compute the checksums of artifact %s: %w", key, err)
 	}
 	c.setVerified(key, true)
-	go func() { _, _ = c.loadManifest(key) }() // The next check repeats a failed download.
+	go func() { _, _ = c.LoadDescription(key) }() // The next check repeats a failed download.
 	return nil
 }
 
@@ -125,7 +125,8 @@ func (c *Checker) verifyOrRepair(key string) error {
 		return nil
 	}
 	defer directory.Release()
-	manifest, err := c.loadManifest(key)
+	description, err := c.LoadDescription(key)
+	manifest := description.Manifest
 	if err != nil {
 		return errors.Join(fmt.Errorf("%w: %w", errNoManifest, err), c.addMissingChecksums(key, directory.Path))
 	}
@@ -168,8 +169,8 @@ func (c *Checker) addMissingChecksums(key, directory string) error {
 	return c.checksums.renewSet(key, directory)
 }
 
-// loadManifest replaces a local copy that is missing or does not match its digest.
-func (c *Checker) loadManifest(key string) (*artifact.Manifest, error) {
+// LoadDescription parses the local copy of a manifest. It replaces one that is missing or does not match its digest.
+func (c *Checker) LoadDescription(key string) (artifact.Description, error) {
 	project, digest, _ := strings.Cut(key, ".")
 	path := filepath.Join(c.config.ManifestDirectory, key)
 	data, _ := os.ReadFile(path)
@@ -178,13 +179,13 @@ func (c *Checker) loadManifest(key string) (*artifact.Manifest, error) {
 		ctx, cancel := context.WithTimeout(c.ctx, manifestTimeout)
 		defer cancel()
 		if content, err = c.config.FetchBlob(ctx, project, digest); err != nil {
-			return nil, err
+			return artifact.Description{}, err
 		}
 		if err := errors.Join(os.MkdirAll(c.config.ManifestDirectory, 0o700), os.WriteFile(path, artifact.EncodeBlob(content), 0o600)); err != nil {
 			slog.Warn("cannot store the manifest of an artifact", "error", err)
 		}
 	}
-	return artifact.ParseManifest(content)
+	return artifact.Parse(content)
 }
 
 // Collect forgets the artifacts that the host no longer has, unless their manifest or checksums
@@ -197,9 +198,10 @@ func (c *Checker) collectFiles(parent string, cutoff time.Time) (err error) {
 	entries, _ := os.ReadDir(parent) // The first file creates the directory.
 	for _, entry := range entries {
 		key, path := entry.Name(), filepath.Join(parent, entry.Name())
-		if directory, isFound := c.config.Artifacts.Find(key); isFound {
-			directory.Release()
-		} else if info, statError := os.Stat(path); statError == nil && info.ModTime().Before(cutoff) {
+		if c.config.Artifacts.Contains(key) {
+			continue
+		}
+		if info, statError := os.Stat(path); statError == nil && info.ModTime().Before(cutoff) {
 			c.setVerified(key, false)
 			c.checksums.forgetSet(key)
 			err = errors.Join(err, os.Remove(path))

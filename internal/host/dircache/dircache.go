@@ -62,7 +62,7 @@ func (c *Cache) newHandle(key string) (Handle, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.handleCounts[key]++
-	return Handle{Path: c.root + "/" + key, key: key, cache: c}, nil
+	return Handle{Path: c.FormatPath(key), key: key, cache: c}, nil
 }
 
 // Release ends the handle. Call it once.
@@ -97,6 +97,29 @@ func (c *Cache) Find(key string) (_ Handle, isFound bool) {
 		return Handle{}, false
 	}
 	return handle, true
+}
+
+// FormatPath returns the Path that a handle of key has.
+func (c *Cache) FormatPath(key string) string { return c.root + "/" + key }
+
+// Contains reports whether the directory of key exists.
+func (c *Cache) Contains(key string) bool {
+	handle, isFound := c.Find(key)
+	if isFound {
+		handle.Release()
+	}
+	return isFound
+}
+
+// ListKeys returns the keys of all directories.
+func (c *Cache) ListKeys() (keys []string, err error) {
+	entries, err := os.ReadDir(c.root)
+	for _, entry := range entries {
+		if entry.Name() != temporaryName {
+			keys = append(keys, entry.Name())
+		}
+	}
+	return keys, err
 }
 
 // GetOrFill returns the directory of key. If it is missing, fill writes and

@@ -75,6 +75,7 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 		EncryptionKey:     i.files.Snapshot.EncryptionKey,
 		WorkingSetPath:    i.files.Snapshot.WorkingSetPath,
 		ArtifactDirectory: i.files.Artifact.Path,
+		Image:             i.files.Artifact.Root,
 		Limits:            driver.Limits{MemoryBytes: settings.MemoryBytes, CPUMillicores: settings.CPUMillicores},
 		Log:               i.output.WriteChunk,
 		BootTimeout:       settings.BootTimeout,

@@ -32,7 +32,7 @@ func formatArtifactKey(serviceKey, digest string) string {
 
 // acquireVerifiedArtifact reads an existing artifact at its first use by this process, or if
 // shouldReread is set. Deploys and builds set it, since a snapshot carries what it read to other hosts.
-func (p *Provisioner) acquireVerifiedArtifact(ctx context.Context, request Request, shouldReread bool) (_ dircache.Handle, err error) {
+func (p *Provisioner) acquireVerifiedArtifact(ctx context.Context, request Request, shouldReread bool) (_ Artifact, err error) {
 	key := formatArtifactKey(request.ServiceKey, request.ArtifactDigest)
 	artifact, isFound := p.config.Artifacts.Find(key)
 	switch {
@@ -45,12 +45,21 @@ func (p *Provisioner) acquireVerifiedArtifact(ctx context.Context, request Reque
 	}
 	if err != nil {
 		artifact.Release()
-		return dircache.Handle{}, err
+		return Artifact{}, err
 	}
-	return artifact, nil
+	return p.completeArtifact(ctx, request, artifact)
 }
 
-func (p *Provisioner) acquireArtifact(ctx context.Context, request Request) (dircache.Handle, error) {
+func (p *Provisioner) acquireArtifact(ctx context.Context, request Request) (Artifact, error) {
+	handle, err := p.extractArtifact(ctx, request, func() string { return p.findPreviousKey(request) })
+	if err != nil {
+		return Artifact{}, err
+	}
+	return p.completeArtifact(ctx, request, handle)
+}
+
+// extractArtifact downloads the artifact unless the host has it. findBaseKey names one of the same project whose files it may reuse, or none.
+func (p *Provisioner) extractArtifact(ctx context.Context, request Request, findBaseKey func() string) (dircache.Handle, error) {
 	key := formatArtifactKey(request.ServiceKey, request.ArtifactDigest)
 	return p.config.Artifacts.GetOrFill(ctx, key, func(directory string) error {
 		defer p.mayHaveGarbage.Store(true)
@@ -60,7 +69,7 @@ func (p *Provisioner) acquireArtifact(ctx context.Context, request Request) (dir
 			return p.explainDiskFull(err)
 		}
 		defer release()
-		base, hasBase := p.findBaseArtifact(request.ServiceKey)
+		base, hasBase := p.config.Artifacts.Find(findBaseKey())
 		if hasBase {
 			defer base.Release()
 		}
@@ -85,16 +94,23 @@ func (p *Provisioner) PrefetchArtifact(ctx context.Context, serviceKey, digest s
 	return artifact.Touch() // No record refers to it until the deploy commits.
 }
 
-// findBaseArtifact returns the newest artifact of the service that is on this host.
-func (p *Provisioner) findBaseArtifact(serviceKey string) (base dircache.Handle, isFound bool) {
-	revisions, _ := p.config.Catalog.FindService(serviceKey)
+// findPreviousKey returns the key of the service's newest other artifact that is on this host, or "".
+func (p *Provisioner) findPreviousKey(request Request) string {
+	revisions, _ := p.config.Catalog.FindService(request.ServiceKey)
 	revisions = slices.SortedFunc(slices.Values(revisions), func(a, b catalog.Revision) int { return cmp.Compare(b.Number, a.Number) })
 	for _, revision := range revisions {
-		if base, isFound = p.config.Artifacts.Find(formatArtifactKey(serviceKey, revision.GetSettings().ArtifactDigest)); isFound {
-			break
+		digest := revision.GetSettings().ArtifactDigest
+		if key := formatArtifactKey(request.ServiceKey, digest); digest != request.ArtifactDigest && p.config.Artifacts.Contains(key) {
+			return key
 		}
 	}
-	return base, isFound
+	return ""
+}
+
+// listArtifactKeys returns the key of a service's artifact, and those of its layers if it is an image on this host.
+func (p *Provisioner) listArtifactKeys(serviceKey, digest string) []string {
+	key := formatArtifactKey(serviceKey, digest)
+	return append(p.listLayerKeys(key), key)
 }
 
 // syncTree makes a tree durable. Without it, a power loss could leave an

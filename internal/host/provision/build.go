@@ -59,7 +59,7 @@ func (p *Provisioner) buildSnapshot(request Request) (err error) {
 		onWarning = func(message string) { request.OnWarning(sanitizeText(redactor, message)) }
 	}
 	err = p.config.Snapshots.Create(request.SnapshotKey, func(outputPath string, encryptionKey driver.EncryptionKey) error {
-		return p.config.Driver.BuildSnapshot(p.ctx, driver.BuildSpec{
+		return p.config.Driver.BuildSnapshot(p.ctx, artifact.configureBuild(driver.BuildSpec{
 			Project:           spec.Project,
 			ArtifactDirectory: artifact.Path,
 			OutputPath:        outputPath,
@@ -68,6 +68,7 @@ func (p *Provisioner) buildSnapshot(request Request) (err error) {
 			Command:           spec.Command,
 			Environment:       environment,
 			Limits:            driver.Limits{MemoryBytes: int64(spec.MemoryBytes), CPUMillicores: int(spec.CpuMillicores)},
+			Port:              int(spec.Port),
 			ReadinessPath:     spec.ReadinessPath,
 			WarmupPaths:       spec.WarmupPaths,
 			AfterRestorePath:  spec.AfterRestorePath,
@@ -80,7 +81,7 @@ func (p *Provisioner) buildSnapshot(request Request) (err error) {
 			OfferInstance:     offerInstance,
 			OnWakeMeasured:    request.OnWakeMeasured,
 			OnWarning:         onWarning,
-		})
+		}))
 	})
 	if buildError, ok := errors.AsType[*driver.BuildError](err); ok {
 		if IsDiskFull(err) {

@@ -52,9 +52,17 @@ func (p *Provisioner) collectGarbage(now time.Time) error {
 		p.mayHaveGarbage.Store(true) // The file stays if it is young or an instance uses it.
 		return now.Sub(lastUse) >= p.config.GarbageDelay
 	}
+	var layerKeys map[string]bool
+	var imageError error
+	if p.config.Images != nil {
+		layerKeys, imageError = p.config.Images.Collect(now.Add(-p.config.GarbageDelay))
+	}
 	return errors.Join(
+		imageError,
 		p.config.Snapshots.Collect(func(key string, lastUse time.Time) bool { return isGarbage(snapshotKeys[key], lastUse) }),
-		p.config.Artifacts.Collect(func(key string, lastUse time.Time) bool { return isGarbage(artifactKeys[key], lastUse) }),
+		p.config.Artifacts.Collect(func(key string, lastUse time.Time) bool {
+			return isGarbage(artifactKeys[key] || layerKeys[key], lastUse)
+		}),
 		p.config.Checker.Collect(now.Add(-p.config.GarbageDelay/2)),
 		// The log of a service outside the catalog stays: the service may have spilled to this host.
 		p.config.Logs.Collect(func(_ naming.ServiceIdentity, modified time.Time) bool { return now.Sub(modified) > retention.Logs }),

@@ -123,6 +123,9 @@ func (p *Provisioner) refreshDiskUsage(project string) {
 			}
 		})
 		total := newDiskSpace(p.config.Artifacts.MeasureDiskUsage(project + "."))
+		if p.config.Images != nil {
+			total = total.add(newDiskSpace(p.config.Images.MeasureDiskUsage(project)))
+		}
 		for key := range snapshots {
 			total = total.add(newDiskSpace(p.config.Snapshots.MeasureDiskUsage(key)))
 		}

@@ -197,11 +197,8 @@ func (p *Provisioner) listUnusableSnapshots(serviceKey string) (snapshotKeys []s
 }
 
 func (p *Provisioner) hasArtifact(request Request) bool {
-	artifact, isFound := p.config.Artifacts.Find(formatArtifactKey(request.ServiceKey, request.ArtifactDigest))
-	if isFound {
-		artifact.Release()
-	}
-	return isFound
+	isMissing := func(key string) bool { return !p.config.Artifacts.Contains(key) }
+	return !slices.ContainsFunc(p.listArtifactKeys(request.ServiceKey, request.ArtifactDigest), isMissing)
 }
 
 // scheduleRetry keeps one timer for a service whose prefetch failed, and none after a success.

@@ -30,6 +30,7 @@ import (
 	"cirrus.example/cirrus/internal/host/fairqueue"
 	"cirrus.example/cirrus/internal/host/logs"
 	"cirrus.example/cirrus/internal/host/snapshots"
+	"cirrus.example/cirrus/internal/host/storage/images"
 	"cirrus.example/cirrus/internal/model/naming"
 )
 
@@ -67,6 +68,7 @@ type Config struct {
 	// deploy asked for them. It covers the time until that deploy commits.
 	GarbageDelay time.Duration
 	Checker      ArtifactChecker       // optional
+	Images       *images.Store         // optional
 	Disk         *DiskConfig           // optional
 	Metrics      prometheus.Registerer // optional
 	// DeleteTelemetry, if set, is told of deleted services.
@@ -116,7 +118,7 @@ type Request struct {
 // Files holds a verified snapshot and its artifact until Release.
 type Files struct {
 	Snapshot *snapshots.Handle
-	Artifact dircache.Handle
+	Artifact Artifact
 	// HasBooted means that the caller waited for a build of the snapshot.
 	HasBooted bool
 }
@@ -147,7 +149,7 @@ func New(ctx context.Context, config Config) *Provisioner {
 }
 
 // Acquire returns the files of a revision. When they are present and verified
-// it makes two stat calls and contacts no other node. A failure of the app is a
+// it makes a few calls for each layer and contacts no other node. A failure of the app is a
 // *driver.BuildError.
 func (p *Provisioner) Acquire(ctx context.Context, request Request) (files Files, err error) {
 	if files.Artifact, err = p.acquireVerifiedArtifact(ctx, request, request.Spec != nil); err != nil {

@@ -47,9 +47,10 @@ func (p *Provisioner) runScrubber(ctx context.Context) {
 		})
 		// With a fixed order, frequent restarts would keep the last services from being read.
 		rand.Shuffle(len(serviceKeys), func(i, j int) { serviceKeys[i], serviceKeys[j] = serviceKeys[j], serviceKeys[i] })
+		isIntact := map[string]bool{}
 		for _, serviceKey := range serviceKeys {
 			startTime := time.Now()
-			if err := p.scrubService(ctx, serviceKey); err != nil && ctx.Err() == nil {
+			if err := p.scrubService(ctx, serviceKey, isIntact); err != nil && ctx.Err() == nil {
 				slog.Warn("the files of a service failed verification", "service", serviceKey, "error", err)
 				p.enqueuePrefetch(serviceKey) // It obtains them again, and retries.
 			}
@@ -81,12 +82,21 @@ func sleepAfterScrub(ctx context.Context, startTime time.Time) bool {
 }
 
 // scrubService omits revisions without traffic, which are checked when they gain some.
-func (p *Provisioner) scrubService(ctx context.Context, serviceKey string) (err error) {
+// isIntact has the keys of the artifacts that the pass has verified, because services share layers.
+func (p *Provisioner) scrubService(ctx context.Context, serviceKey string, isIntact map[string]bool) (err error) {
 	revisions, _ := p.config.Catalog.FindService(serviceKey)
 	for _, revision := range revisions {
-		if settings := revision.GetSettings(); revision.HasTraffic() {
-			err = errors.Join(err, p.config.Checker.Check(ctx, formatArtifactKey(serviceKey, settings.ArtifactDigest)), p.config.Snapshots.Scrub(settings.SnapshotKey))
+		if !revision.HasTraffic() {
+			continue
 		}
+		settings := revision.GetSettings()
+		for _, key := range p.listArtifactKeys(serviceKey, settings.ArtifactDigest) {
+			if !isIntact[key] {
+				checkError := p.config.Checker.Check(ctx, key)
+				isIntact[key], err = checkError == nil, errors.Join(err, checkError)
+			}
+		}
+		err = errors.Join(err, p.config.Snapshots.Scrub(settings.SnapshotKey))
 	}
 	return err
 }

@@ -29,6 +29,8 @@ type File struct {
 	// Request holds what the file sets. A missing file counts as an empty one.
 	// It may be sent only after CheckSecrets.
 	Request *cirrusv1.DeployRequest
+	// IncludesDirectory is nil unless the file says whether its directory is put on the image.
+	IncludesDirectory *bool
 
 	path        string
 	lineNumbers map[string]int // by top-level key
@@ -98,6 +100,11 @@ func (f *File) applyKey(key string, value any) (err error) {
 	case "project":
 		f.Request.Project, err = formatScalar(value)
 		return err
+	case "image":
+		f.Request.Image, err = formatScalar(value)
+		return err
+	case "include_directory":
+		return parseBoolean(fmt.Sprint(value), &f.IncludesDirectory)
 	case "command":
 		if _, isArray := value.([]any); !isArray {
 			return errors.New(`expected an array such as ["node", "server.js"]`)
@@ -105,7 +112,7 @@ func (f *File) applyKey(key string, value any) (err error) {
 		f.Request.Command, err = formatList(value)
 		return err
 	}
-	validKeys := []string{"name", "project", "command"}
+	validKeys := []string{"name", "project", "image", "include_directory", "command"}
 	for _, option := range Options {
 		if option.getKey() != key {
 			validKeys = append(validKeys, option.getKey())

@@ -69,6 +69,8 @@ var Options = []Option{
 		set: func(r *request, text string) error { return ParseSize(text, &r.Settings.MemoryBytes) }},
 	{Flag: "cpu", Usage: "CPU limit per instance, in `cores` (default 2)",
 		set: func(r *request, text string) error { return ParseCores(text, &r.Settings.CpuMillicores) }},
+	{Flag: "port", Usage: "`port` on which the app listens, and the value of $PORT (default: the image's only EXPOSE, or else 8080)",
+		set: func(r *request, text string) error { return ParseCount(text, &r.Settings.Port) }},
 	{Flag: "protocol", Usage: "`protocol` that the app speaks: http1, or h2c for gRPC (default http1)",
 		set: func(r *request, text string) error { r.Settings.Protocol = new(strings.ToLower(text)); return nil }},
 	{Flag: "app-connections", Usage: "`mode` of the connections to the app: per-client keeps one for each client connection, per-request opens one for each request (default per-client)",
