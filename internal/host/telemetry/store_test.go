@@ -1,0 +1,264 @@
+package telemetry
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	telemetryv1 "cirrus.example/cirrus/api/telemetry/v1"
+	"cirrus.example/cirrus/internal/model/metrics"
+	"cirrus.example/cirrus/internal/model/naming"
+	"cirrus.example/cirrus/internal/model/requestlog"
+	"cirrus.example/cirrus/internal/model/retention"
+)
+
+var webSource = Source{Service: "1f_web", Revision: 1}
+
+func openStore(t testing.TB, directory string) *Store {
+	store, err := Open(directory)
+	require.NoError(t, err)
+	return store
+}
+
+// readSum returns the sum of the rows of webSource within period, and whether the store reports a gap.
+func readSum(t testing.TB, store *Store, period time.Duration) (sum *telemetryv1.Counts, hasGap bool) {
+	response, err := store.ReadHistory(webSource.Service, time.Now().Add(-period), time.Minute)
+	require.NoError(t, err)
+	sum = &telemetryv1.Counts{}
+	for _, row := range response.Rows {
+		metrics.MergeSequential(sum, row.Counts)
+	}
+	return sum, response.HasGap
+}
+
+func requireResponseCount(t *testing.T, store *Store, period time.Duration, expectedCount int, expectsGap bool) {
+	t.Helper()
+	sum, hasGap := readSum(t, store, period)
+	require.EqualValues(t, expectedCount, metrics.CountSamples(sum.Latency))
+	require.Equal(t, expectsGap, hasGap)
+}
+
+func requireTotal(t *testing.T, store *Store, expectedCount int) {
+	t.Helper()
+	totals, err := store.ReadTotals(webSource.Service)
+	require.NoError(t, err)
+	require.Len(t, totals, 1)
+	require.EqualValues(t, expectedCount, metrics.CountSamples(totals[0].Counts.Latency))
+}
+
+func TestRunStoresWithinTheFlushIntervalAndKeepsNothingOfADormantService(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		store := openStore(t, directory)
+		go store.Run(t.Context())
+		endFirst, endSecond := store.TrackInstance(webSource), store.TrackInstance(webSource)
+		store.CountWake(webSource, metrics.WakeBoot, time.Second)
+		store.CountResponse(webSource, 200, time.Millisecond)
+		store.LogRequest(webSource, "instance", &requestlog.Line{Status: 200, Outcome: requestlog.OutcomeComplete})
+		time.Sleep(time.Second)
+		endFirst()
+		synctest.Wait()
+		files, err := filepath.Glob(filepath.Join(directory, "*", "v1", "*"))
+		require.NoError(t, err)
+		require.Empty(t, files, "a wake or a request caused a write")
+		time.Sleep(6 * time.Second)
+		endSecond()
+		time.Sleep(flushInterval)
+		synctest.Wait()
+		require.Empty(t, store.activities)
+		require.Empty(t, store.instances)
+		require.Empty(t, store.unwritten)
+
+		restarted := openStore(t, directory)
+		sum, _ := readSum(t, restarted, time.Hour)
+		require.EqualValues(t, 8000, sum.InstanceMillis)
+		require.EqualValues(t, 2, sum.PeakInstanceCount)
+		require.EqualValues(t, 1, metrics.CountSamples(sum.Wakes["boot"]))
+		requireTotal(t, restarted, 1)
+		entries, follower, err := restarted.ReadRequestLog(webSource.Service)
+		require.NoError(t, err)
+		follower.Close()
+		require.Len(t, entries, 1)
+	})
+}
+
+func TestFileIsBoundedAndKeepsEachResolutionForItsRetention(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval, stepCount = 10 * time.Minute, 80 * 24 * 6
+		files, random := history{t.TempDir()}, rand.New(rand.NewPCG(1, 2))
+		store := &Store{Recorder: newRecorder(nil), history: files}
+		var maxSize int64
+		for range stepCount {
+			time.Sleep(interval)
+			for range 20 {
+				store.CountResponse(webSource, 200, time.Duration(random.Int64N(int64(time.Second))))
+			}
+			require.NoError(t, files.appendRows(webSource.Service, store.takeActivities()[webSource.Service].rows.ListRows(), 0, time.Now()))
+			info, err := os.Stat(files.formatPath(webSource.Service))
+			require.NoError(t, err)
+			maxSize = max(maxSize, info.Size())
+		}
+		require.Less(t, maxSize, int64(400<<10))
+		require.NoError(t, files.compactFile(webSource.Service, time.Now()))
+		for _, period := range []time.Duration{retention.MinuteMetrics - interval, retention.Metrics} {
+			requireResponseCount(t, store, period, 20*int(period/interval+1), false)
+		}
+		content, err := files.readFile(webSource.Service)
+		require.NoError(t, err)
+		require.InDelta(t, 30*24+24*5, len(content.Rows), 20)
+		requireTotal(t, store, 20*stepCount)
+	})
+}
+
+func TestDamageLosesOneRecordAndIsReportedForItsPeriod(t *testing.T) {
+	for name, damageFile := range map[string]func([]byte) []byte{
+		"torn":    func(data []byte) []byte { return data[:len(data)-9] },
+		"corrupt": func(data []byte) []byte { data[len(data)-9] ^= 4; return data },
+		"zeroed": func(data []byte) []byte {
+			clear(data[bytes.IndexByte(data, '\n')+1:])
+			return data
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store := openStore(t, t.TempDir())
+				storeResponse := func() {
+					store.CountResponse(webSource, 200, time.Millisecond)
+					store.Flush()
+				}
+				storeResponse()
+				storeResponse()
+				path := store.history.formatPath(webSource.Service)
+				data, err := os.ReadFile(path)
+				require.NoError(t, err)
+				require.NoError(t, os.WriteFile(path, damageFile(data), 0o600))
+				requireResponseCount(t, store, time.Hour, 1, true)
+				storeResponse()
+				time.Sleep(2 * time.Hour)
+				storeResponse()
+				for range 2 {
+					requireResponseCount(t, store, 3*time.Hour, 3, true)
+					requireResponseCount(t, store, time.Hour, 1, false)
+					requireTotal(t, store, 3)
+					require.NoError(t, store.history.compactFile(webSource.Service, time.Now()))
+				}
+			})
+		})
+	}
+}
+
+func TestFailedWriteBecomesAGap(t *testing.T) {
+	directory := t.TempDir()
+	store := openStore(t, directory)
+	require.NoError(t, os.Remove(store.history.directory))
+	store.CountResponse(webSource, 200, time.Millisecond)
+	store.Flush()
+	requireResponseCount(t, store, time.Hour, 0, true)
+	require.NoError(t, os.Mkdir(store.history.directory, 0o700))
+	store.Flush()
+	require.Empty(t, store.activities)
+	requireResponseCount(t, openStore(t, directory), time.Hour, 0, true)
+}
+
+func TestReaderSeesEachResponseOnceDuringFlushes(t *testing.T) {
+	store := openStore(t, t.TempDir())
+	done := make(chan struct{})
+	var flusher sync.WaitGroup
+	flusher.Go(func() {
+		for {
+			select {
+			case <-done:
+				return
+			default:
+				store.Flush()
+			}
+		}
+	})
+	defer flusher.Wait()
+	defer close(done)
+	for count := 1; count <= 300; count++ {
+		store.CountResponse(webSource, 200, time.Millisecond)
+		requireResponseCount(t, store, time.Hour, count, false)
+	}
+}
+
+func TestDeletedAndExpiredServicesHaveNoFiles(t *testing.T) {
+	directory := t.TempDir()
+	store := openStore(t, directory)
+	recordRequests := func(services ...naming.ServiceIdentity) {
+		for _, service := range services {
+			store.CountResponse(Source{service, 1}, 200, time.Millisecond)
+			store.LogRequest(Source{service, 1}, "instance", &requestlog.Line{})
+		}
+		store.Flush()
+	}
+	recordRequests("deleted", "expired", "dormant")
+	store.Delete([]naming.ServiceIdentity{"deleted"})
+	recordRequests("deleted") // A stream can outlast its service.
+	for service, age := range map[naming.ServiceIdentity]time.Duration{"expired": 31 * 24 * time.Hour, "dormant": 29 * 24 * time.Hour} {
+		for _, path := range []string{store.history.formatPath(service), store.requestLog.FormatCurrentPath(service)} {
+			require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-age)))
+		}
+	}
+	store.deleteExpiredFiles()
+	files, err := filepath.Glob(filepath.Join(directory, "*", "v1", "*"))
+	require.NoError(t, err)
+	require.Equal(t, []string{store.history.formatPath("dormant")}, files)
+}
+
+// testdata/v1 is in the first format of both files, which every later release must read.
+func TestStoredFormatOpens(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/v1")))
+	store := openStore(t, directory)
+	sum, hasGap := readSum(t, store, time.Since(time.Unix(1, 0)))
+	assert.False(t, hasGap)
+	assert.Equal(t, []uint64{0, 1, 0, 0, 1}, sum.Responses)
+	assert.InEpsilon(t, 300*time.Millisecond, metrics.ComputeQuantile(sum.Latency, 0.99), 0.05)
+	assert.InEpsilon(t, 40*time.Millisecond, metrics.ComputeQuantile(sum.Wakes["resume"], 0.5), 0.05)
+	assert.Equal(t, map[string]uint64{"no_capacity": 3}, sum.Refusals)
+	assert.EqualValues(t, 1, sum.CrashCount)
+	entries, follower, err := store.ReadRequestLog(webSource.Service)
+	require.NoError(t, err)
+	follower.Close()
+	require.Len(t, entries, 1)
+	line, err := requestlog.Decode(entries[0].Text)
+	require.NoError(t, err)
+	assert.Equal(t, requestlog.Head("00ff GET /cart "), line.Head)
+}
+
+const benchmarkHead = "GET /api/items/42?page=3 HTTP/1.1\r\nHost: shop.example.com\r\nUser-Agent: Mozilla/5.0 (X11; Linux x86_64; rv:128.0) Gecko/20100101 Firefox/128.0\r\n" +
+	"Accept: */*\r\nAccept-Encoding: gzip, br\r\nX-Forwarded-For: 203.0.113.7\r\nX-Forwarded-Host: shop.example.com\r\nX-Forwarded-Proto: https\r\n" +
+	"Forwarded: for=203.0.113.7;host=\"shop.example.com\";proto=https\r\nVia: 2 cirrus\r\nCirrus-Request-Id: 7b8c58a8416928c32cba67f773fadf18\r\n\r\n"
+
+// BenchmarkRequest includes the flushes. Each of 100 services gets the given number of requests between two.
+func BenchmarkRequest(b *testing.B) {
+	for _, requestCount := range []int{1, 50, 5000} {
+		b.Run(fmt.Sprint(requestCount), func(b *testing.B) {
+			store, head := openStore(b, b.TempDir()), []byte(benchmarkHead)
+			sources := make([]Source, 100)
+			for index := range sources {
+				sources[index] = Source{naming.FormatIdentity("service", uint64(index+1)), 1}
+			}
+			for index := 0; b.Loop(); index++ {
+				source, latency := sources[index%len(sources)], time.Duration(500+index%3001)*time.Microsecond
+				store.CountResponse(source, 200, latency)
+				store.LogRequest(source, "host-1-abcdef-1", &requestlog.Line{
+					Head: requestlog.ParseHead(head), Status: 200, Outcome: requestlog.OutcomeComplete, Duration: latency,
+				})
+				if (index+1)%(requestCount*len(sources)) == 0 {
+					store.Flush()
+				}
+			}
+		})
+	}
+}
