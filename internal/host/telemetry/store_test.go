@@ -2,7 +2,6 @@ package telemetry
 
 import (
 	"bytes"
-	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -234,31 +233,4 @@ func TestStoredFormatOpens(t *testing.T) {
 	line, err := requestlog.Decode(entries[0].Text)
 	require.NoError(t, err)
 	assert.Equal(t, requestlog.Head("00ff GET /cart "), line.Head)
-}
-
-const benchmarkHead = "GET /api/items/42?page=3 HTTP/1.1\r\nHost: shop.example.com\r\nUser-Agent: Mozilla/5.0 (X11; Linux x86_64; rv:128.0) Gecko/20100101 Firefox/128.0\r\n" +
-	"Accept: */*\r\nAccept-Encoding: gzip, br\r\nX-Forwarded-For: 203.0.113.7\r\nX-Forwarded-Host: shop.example.com\r\nX-Forwarded-Proto: https\r\n" +
-	"Forwarded: for=203.0.113.7;host=\"shop.example.com\";proto=https\r\nVia: 2 cirrus\r\nCirrus-Request-Id: 7b8c58a8416928c32cba67f773fadf18\r\n\r\n"
-
-// BenchmarkRequest includes the flushes. Each of 100 services gets the given number of requests between two.
-func BenchmarkRequest(b *testing.B) {
-	for _, requestCount := range []int{1, 50, 5000} {
-		b.Run(fmt.Sprint(requestCount), func(b *testing.B) {
-			store, head := openStore(b, b.TempDir()), []byte(benchmarkHead)
-			sources := make([]Source, 100)
-			for index := range sources {
-				sources[index] = Source{naming.FormatIdentity("service", uint64(index+1)), 1}
-			}
-			for index := 0; b.Loop(); index++ {
-				source, latency := sources[index%len(sources)], time.Duration(500+index%3001)*time.Microsecond
-				store.CountResponse(source, 200, latency)
-				store.LogRequest(source, "host-1-abcdef-1", &requestlog.Line{
-					Head: requestlog.ParseHead(head), Status: 200, Outcome: requestlog.OutcomeComplete, Duration: latency,
-				})
-				if (index+1)%(requestCount*len(sources)) == 0 {
-					store.Flush()
-				}
-			}
-		})
-	}
 }
