@@ -49,7 +49,7 @@ func sumSeries(t *testing.T, scrape, name, labelValue string) (sum int) {
 	return sum
 }
 
-// waitUntilStored returns when hosts have written responseCount responses of service to their files, which a scrape reads.
+// waitUntilStored returns when hosts have made responseCount responses of service durable. A scrape has only those.
 func waitUntilStored(t *testing.T, cluster *harness.Cluster, service string, responseCount int) {
 	t.Helper()
 	harness.WaitUntil(t, "the scrape has every response", func() bool {
@@ -234,10 +234,22 @@ func TestRefusalsAreCountedAfterAnOutageOfEveryHost(t *testing.T) {
 	result := waitForRequestCount(t, cluster, 1, "web")
 	require.Equal(t, map[string]int64{response.Header.Get("Cirrus-Error"): 1}, result.Total.Refusals)
 	require.Contains(t, cluster.RunCommand(t, "logs", "web", "--requests"), response.Header.Get("Cirrus-Request-Id")+" GET /during-outage 503")
-	harness.WaitUntil(t, "the host stores the refusal", func() bool { return len(listTelemetryFiles(t, cluster)) >= 2 })
-	for _, path := range listTelemetryFiles(t, cluster) {
-		require.NotContains(t, path, "unknown")
-	}
+	restartHost(t, cluster)
+	require.Len(t, listTelemetryFiles(t, cluster), 2, "only the deployed service has metrics and a request log")
+}
+
+// restartHost makes the only host move its write-ahead log to the files of its services.
+func restartHost(t *testing.T, cluster *harness.Cluster) {
+	host := cluster.GetNode("host-0")
+	harness.WaitUntil(t, "the host has flushed", func() bool {
+		_, err := os.Stat(filepath.Join(host.DataDir, "metrics", "wal-v1"))
+		return err == nil
+	})
+	cluster.SignalNode(host.Name, syscall.SIGKILL)
+	harness.WaitUntil(t, "the host is ready again", func() bool {
+		response, err := harness.Fetch(http.DefaultClient, "http://"+cluster.GetNode(host.Name).AdminAddress+"/readyz")
+		return cluster.GetNode(host.Name).PID != host.PID && err == nil && response.Status == http.StatusOK
+	})
 }
 
 func listTelemetryFiles(t *testing.T, cluster *harness.Cluster) (paths []string) {
@@ -288,8 +300,17 @@ func TestProjectSeesNothingOfAnotherOrOfADeletedOne(t *testing.T) {
 		require.Equal(t, expectedStatus, status)
 	}
 
+	restartHost(t, cluster)
+	require.NotEmpty(t, listTelemetryFiles(t, cluster))
+
 	// The router reports this refusal only after the name has passed to another project.
-	require.Equal(t, "instance_failed", cluster.Get(t, "web.acme", "/drop").Header.Get("Cirrus-Error"))
+	dropRequest := func(service string) {
+		harness.WaitUntil(t, "the app drops a request", func() bool {
+			response, err := harness.Fetch(cluster.NewHTTPClient(), harness.FormatURL(service, "/drop"))
+			return err == nil && response.Header.Get("Cirrus-Error") == "instance_failed"
+		})
+	}
+	dropRequest("web.acme")
 	cluster.SignalNode("router-0", syscall.SIGSTOP)
 	cluster.RunCommand(t, "delete", "web", "--project", "acme")
 	_, err := cluster.API.DeleteProject(t.Context(), &cirrusv1.DeleteProjectRequest{Name: "acme"})
@@ -299,10 +320,7 @@ func TestProjectSeesNothingOfAnotherOrOfADeletedOne(t *testing.T) {
 	cluster.SignalNode("router-0", syscall.SIGCONT)
 	harness.WaitUntil(t, "the deleted service has no files", func() bool { return len(listTelemetryFiles(t, cluster)) == 0 })
 	// Reports are sequential, so the arrival of a later one proves that of the first.
-	harness.WaitUntil(t, "the router works again", func() bool {
-		response, err := harness.Fetch(cluster.NewHTTPClient(), harness.FormatURL("web.other", "/drop"))
-		return err == nil && response.Header.Get("Cirrus-Error") == "instance_failed"
-	})
+	dropRequest("web.other")
 	harness.WaitUntil(t, "the router has reported", func() bool { return len(readMetrics(t, cluster, "web", "--project", "other").Total.Refusals) > 0 })
 	requireNoTrace(secondToken)
 }

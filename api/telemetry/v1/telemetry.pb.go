@@ -277,8 +277,10 @@ type StoredRecord struct {
 	LastGapUnixSeconds int64 `protobuf:"varint,3,opt,name=last_gap_unix_seconds,json=lastGapUnixSeconds,proto3" json:"last_gap_unix_seconds,omitempty"`
 	// The size of the file's rows after its last compaction.
 	CompactedBytes int64 `protobuf:"varint,4,opt,name=compacted_bytes,json=compactedBytes,proto3" json:"compacted_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last checkpoint that the file includes.
+	CheckpointId  uint64 `protobuf:"fixed64,5,opt,name=checkpoint_id,json=checkpointId,proto3" json:"checkpoint_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredRecord) Reset() {
@@ -339,6 +341,92 @@ func (x *StoredRecord) GetCompactedBytes() int64 {
 	return 0
 }
 
+func (x *StoredRecord) GetCheckpointId() uint64 {
+	if x != nil {
+		return x.CheckpointId
+	}
+	return 0
+}
+
+// LoggedActivity is one line of a host's write-ahead log.
+type LoggedActivity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random. The lines with one value move to the files of their services together.
+	CheckpointId       uint64 `protobuf:"fixed64,1,opt,name=checkpoint_id,json=checkpointId,proto3" json:"checkpoint_id,omitempty"`
+	ServiceIdentity    string `protobuf:"bytes,2,opt,name=service_identity,json=serviceIdentity,proto3" json:"service_identity,omitempty"`
+	Rows               []*Row `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
+	LastGapUnixSeconds int64  `protobuf:"varint,4,opt,name=last_gap_unix_seconds,json=lastGapUnixSeconds,proto3" json:"last_gap_unix_seconds,omitempty"`
+	// Entries as in the file of the request log.
+	RequestLines  []byte `protobuf:"bytes,5,opt,name=request_lines,json=requestLines,proto3" json:"request_lines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoggedActivity) Reset() {
+	*x = LoggedActivity{}
+	mi := &file_telemetry_v1_telemetry_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoggedActivity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoggedActivity) ProtoMessage() {}
+
+func (x *LoggedActivity) ProtoReflect() protoreflect.Message {
+	mi := &file_telemetry_v1_telemetry_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoggedActivity.ProtoReflect.Descriptor instead.
+func (*LoggedActivity) Descriptor() ([]byte, []int) {
+	return file_telemetry_v1_telemetry_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LoggedActivity) GetCheckpointId() uint64 {
+	if x != nil {
+		return x.CheckpointId
+	}
+	return 0
+}
+
+func (x *LoggedActivity) GetServiceIdentity() string {
+	if x != nil {
+		return x.ServiceIdentity
+	}
+	return ""
+}
+
+func (x *LoggedActivity) GetRows() []*Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *LoggedActivity) GetLastGapUnixSeconds() int64 {
+	if x != nil {
+		return x.LastGapUnixSeconds
+	}
+	return 0
+}
+
+func (x *LoggedActivity) GetRequestLines() []byte {
+	if x != nil {
+		return x.RequestLines
+	}
+	return nil
+}
+
 type ReadHistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// See naming.ServiceIdentity.
@@ -351,7 +439,7 @@ type ReadHistoryRequest struct {
 
 func (x *ReadHistoryRequest) Reset() {
 	*x = ReadHistoryRequest{}
-	mi := &file_telemetry_v1_telemetry_proto_msgTypes[4]
+	mi := &file_telemetry_v1_telemetry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +451,7 @@ func (x *ReadHistoryRequest) String() string {
 func (*ReadHistoryRequest) ProtoMessage() {}
 
 func (x *ReadHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_telemetry_v1_telemetry_proto_msgTypes[4]
+	mi := &file_telemetry_v1_telemetry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +464,7 @@ func (x *ReadHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ReadHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_telemetry_v1_telemetry_proto_rawDescGZIP(), []int{4}
+	return file_telemetry_v1_telemetry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadHistoryRequest) GetServiceIdentity() string {
@@ -411,7 +499,7 @@ type ReadHistoryResponse struct {
 
 func (x *ReadHistoryResponse) Reset() {
 	*x = ReadHistoryResponse{}
-	mi := &file_telemetry_v1_telemetry_proto_msgTypes[5]
+	mi := &file_telemetry_v1_telemetry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +511,7 @@ func (x *ReadHistoryResponse) String() string {
 func (*ReadHistoryResponse) ProtoMessage() {}
 
 func (x *ReadHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_telemetry_v1_telemetry_proto_msgTypes[5]
+	mi := &file_telemetry_v1_telemetry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +524,7 @@ func (x *ReadHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ReadHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_telemetry_v1_telemetry_proto_rawDescGZIP(), []int{5}
+	return file_telemetry_v1_telemetry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadHistoryResponse) GetRows() []*Row {
@@ -462,7 +550,7 @@ type ReadTotalsRequest struct {
 
 func (x *ReadTotalsRequest) Reset() {
 	*x = ReadTotalsRequest{}
-	mi := &file_telemetry_v1_telemetry_proto_msgTypes[6]
+	mi := &file_telemetry_v1_telemetry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +562,7 @@ func (x *ReadTotalsRequest) String() string {
 func (*ReadTotalsRequest) ProtoMessage() {}
 
 func (x *ReadTotalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_telemetry_v1_telemetry_proto_msgTypes[6]
+	mi := &file_telemetry_v1_telemetry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +575,7 @@ func (x *ReadTotalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadTotalsRequest.ProtoReflect.Descriptor instead.
 func (*ReadTotalsRequest) Descriptor() ([]byte, []int) {
-	return file_telemetry_v1_telemetry_proto_rawDescGZIP(), []int{6}
+	return file_telemetry_v1_telemetry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadTotalsRequest) GetServiceIdentities() []string {
@@ -507,7 +595,7 @@ type ReadTotalsResponse struct {
 
 func (x *ReadTotalsResponse) Reset() {
 	*x = ReadTotalsResponse{}
-	mi := &file_telemetry_v1_telemetry_proto_msgTypes[7]
+	mi := &file_telemetry_v1_telemetry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +607,7 @@ func (x *ReadTotalsResponse) String() string {
 func (*ReadTotalsResponse) ProtoMessage() {}
 
 func (x *ReadTotalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_telemetry_v1_telemetry_proto_msgTypes[7]
+	mi := &file_telemetry_v1_telemetry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +620,7 @@ func (x *ReadTotalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadTotalsResponse.ProtoReflect.Descriptor instead.
 func (*ReadTotalsResponse) Descriptor() ([]byte, []int) {
-	return file_telemetry_v1_telemetry_proto_rawDescGZIP(), []int{7}
+	return file_telemetry_v1_telemetry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadTotalsResponse) GetServices() map[string]*Totals {
@@ -551,7 +639,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_telemetry_v1_telemetry_proto_msgTypes[8]
+	mi := &file_telemetry_v1_telemetry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +651,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_telemetry_v1_telemetry_proto_msgTypes[8]
+	mi := &file_telemetry_v1_telemetry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +664,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_telemetry_v1_telemetry_proto_rawDescGZIP(), []int{8}
+	return file_telemetry_v1_telemetry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Totals) GetRows() []*Row {
@@ -595,7 +683,7 @@ type ReportRefusalsRequest struct {
 
 func (x *ReportRefusalsRequest) Reset() {
 	*x = ReportRefusalsRequest{}
-	mi := &file_telemetry_v1_telemetry_proto_msgTypes[9]
+	mi := &file_telemetry_v1_telemetry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +695,7 @@ func (x *ReportRefusalsRequest) String() string {
 func (*ReportRefusalsRequest) ProtoMessage() {}
 
 func (x *ReportRefusalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_telemetry_v1_telemetry_proto_msgTypes[9]
+	mi := &file_telemetry_v1_telemetry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +708,7 @@ func (x *ReportRefusalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRefusalsRequest.ProtoReflect.Descriptor instead.
 func (*ReportRefusalsRequest) Descriptor() ([]byte, []int) {
-	return file_telemetry_v1_telemetry_proto_rawDescGZIP(), []int{9}
+	return file_telemetry_v1_telemetry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReportRefusalsRequest) GetServices() []*ServiceRefusals {
@@ -649,7 +737,7 @@ type ServiceRefusals struct {
 
 func (x *ServiceRefusals) Reset() {
 	*x = ServiceRefusals{}
-	mi := &file_telemetry_v1_telemetry_proto_msgTypes[10]
+	mi := &file_telemetry_v1_telemetry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +749,7 @@ func (x *ServiceRefusals) String() string {
 func (*ServiceRefusals) ProtoMessage() {}
 
 func (x *ServiceRefusals) ProtoReflect() protoreflect.Message {
-	mi := &file_telemetry_v1_telemetry_proto_msgTypes[10]
+	mi := &file_telemetry_v1_telemetry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +762,7 @@ func (x *ServiceRefusals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRefusals.ProtoReflect.Descriptor instead.
 func (*ServiceRefusals) Descriptor() ([]byte, []int) {
-	return file_telemetry_v1_telemetry_proto_rawDescGZIP(), []int{10}
+	return file_telemetry_v1_telemetry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ServiceRefusals) GetServiceKey() string {
@@ -731,7 +819,7 @@ type RequestLine struct {
 
 func (x *RequestLine) Reset() {
 	*x = RequestLine{}
-	mi := &file_telemetry_v1_telemetry_proto_msgTypes[11]
+	mi := &file_telemetry_v1_telemetry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +831,7 @@ func (x *RequestLine) String() string {
 func (*RequestLine) ProtoMessage() {}
 
 func (x *RequestLine) ProtoReflect() protoreflect.Message {
-	mi := &file_telemetry_v1_telemetry_proto_msgTypes[11]
+	mi := &file_telemetry_v1_telemetry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +844,7 @@ func (x *RequestLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestLine.ProtoReflect.Descriptor instead.
 func (*RequestLine) Descriptor() ([]byte, []int) {
-	return file_telemetry_v1_telemetry_proto_rawDescGZIP(), []int{11}
+	return file_telemetry_v1_telemetry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RequestLine) GetRevision() uint64 {
@@ -788,7 +876,7 @@ type ReportRefusalsResponse struct {
 
 func (x *ReportRefusalsResponse) Reset() {
 	*x = ReportRefusalsResponse{}
-	mi := &file_telemetry_v1_telemetry_proto_msgTypes[12]
+	mi := &file_telemetry_v1_telemetry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +888,7 @@ func (x *ReportRefusalsResponse) String() string {
 func (*ReportRefusalsResponse) ProtoMessage() {}
 
 func (x *ReportRefusalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_telemetry_v1_telemetry_proto_msgTypes[12]
+	mi := &file_telemetry_v1_telemetry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +901,7 @@ func (x *ReportRefusalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRefusalsResponse.ProtoReflect.Descriptor instead.
 func (*ReportRefusalsResponse) Descriptor() ([]byte, []int) {
-	return file_telemetry_v1_telemetry_proto_rawDescGZIP(), []int{12}
+	return file_telemetry_v1_telemetry_proto_rawDescGZIP(), []int{13}
 }
 
 var File_telemetry_v1_telemetry_proto protoreflect.FileDescriptor
@@ -852,12 +940,19 @@ const file_telemetry_v1_telemetry_proto_rawDesc = "" +
 	"\x03Row\x12,\n" +
 	"\x12start_unix_seconds\x18\x01 \x01(\x03R\x10startUnixSeconds\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x123\n" +
-	"\x06counts\x18\x03 \x01(\v2\x1b.cirrus.telemetry.v1.CountsR\x06counts\"\xca\x01\n" +
+	"\x06counts\x18\x03 \x01(\v2\x1b.cirrus.telemetry.v1.CountsR\x06counts\"\xef\x01\n" +
 	"\fStoredRecord\x12,\n" +
 	"\x04rows\x18\x01 \x03(\v2\x18.cirrus.telemetry.v1.RowR\x04rows\x120\n" +
 	"\x06totals\x18\x02 \x03(\v2\x18.cirrus.telemetry.v1.RowR\x06totals\x121\n" +
 	"\x15last_gap_unix_seconds\x18\x03 \x01(\x03R\x12lastGapUnixSeconds\x12'\n" +
-	"\x0fcompacted_bytes\x18\x04 \x01(\x03R\x0ecompactedBytes\"\x90\x01\n" +
+	"\x0fcompacted_bytes\x18\x04 \x01(\x03R\x0ecompactedBytes\x12#\n" +
+	"\rcheckpoint_id\x18\x05 \x01(\x06R\fcheckpointId\"\xe6\x01\n" +
+	"\x0eLoggedActivity\x12#\n" +
+	"\rcheckpoint_id\x18\x01 \x01(\x06R\fcheckpointId\x12)\n" +
+	"\x10service_identity\x18\x02 \x01(\tR\x0fserviceIdentity\x12,\n" +
+	"\x04rows\x18\x03 \x03(\v2\x18.cirrus.telemetry.v1.RowR\x04rows\x121\n" +
+	"\x15last_gap_unix_seconds\x18\x04 \x01(\x03R\x12lastGapUnixSeconds\x12#\n" +
+	"\rrequest_lines\x18\x05 \x01(\fR\frequestLines\"\x90\x01\n" +
 	"\x12ReadHistoryRequest\x12)\n" +
 	"\x10service_identity\x18\x01 \x01(\tR\x0fserviceIdentity\x12,\n" +
 	"\x12start_unix_seconds\x18\x02 \x01(\x03R\x10startUnixSeconds\x12!\n" +
@@ -909,53 +1004,55 @@ func file_telemetry_v1_telemetry_proto_rawDescGZIP() []byte {
 	return file_telemetry_v1_telemetry_proto_rawDescData
 }
 
-var file_telemetry_v1_telemetry_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_telemetry_v1_telemetry_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_telemetry_v1_telemetry_proto_goTypes = []any{
 	(*Histogram)(nil),              // 0: cirrus.telemetry.v1.Histogram
 	(*Counts)(nil),                 // 1: cirrus.telemetry.v1.Counts
 	(*Row)(nil),                    // 2: cirrus.telemetry.v1.Row
 	(*StoredRecord)(nil),           // 3: cirrus.telemetry.v1.StoredRecord
-	(*ReadHistoryRequest)(nil),     // 4: cirrus.telemetry.v1.ReadHistoryRequest
-	(*ReadHistoryResponse)(nil),    // 5: cirrus.telemetry.v1.ReadHistoryResponse
-	(*ReadTotalsRequest)(nil),      // 6: cirrus.telemetry.v1.ReadTotalsRequest
-	(*ReadTotalsResponse)(nil),     // 7: cirrus.telemetry.v1.ReadTotalsResponse
-	(*Totals)(nil),                 // 8: cirrus.telemetry.v1.Totals
-	(*ReportRefusalsRequest)(nil),  // 9: cirrus.telemetry.v1.ReportRefusalsRequest
-	(*ServiceRefusals)(nil),        // 10: cirrus.telemetry.v1.ServiceRefusals
-	(*RequestLine)(nil),            // 11: cirrus.telemetry.v1.RequestLine
-	(*ReportRefusalsResponse)(nil), // 12: cirrus.telemetry.v1.ReportRefusalsResponse
-	nil,                            // 13: cirrus.telemetry.v1.Counts.RefusalsEntry
-	nil,                            // 14: cirrus.telemetry.v1.Counts.AbortsEntry
-	nil,                            // 15: cirrus.telemetry.v1.Counts.WakesEntry
-	nil,                            // 16: cirrus.telemetry.v1.ReadTotalsResponse.ServicesEntry
+	(*LoggedActivity)(nil),         // 4: cirrus.telemetry.v1.LoggedActivity
+	(*ReadHistoryRequest)(nil),     // 5: cirrus.telemetry.v1.ReadHistoryRequest
+	(*ReadHistoryResponse)(nil),    // 6: cirrus.telemetry.v1.ReadHistoryResponse
+	(*ReadTotalsRequest)(nil),      // 7: cirrus.telemetry.v1.ReadTotalsRequest
+	(*ReadTotalsResponse)(nil),     // 8: cirrus.telemetry.v1.ReadTotalsResponse
+	(*Totals)(nil),                 // 9: cirrus.telemetry.v1.Totals
+	(*ReportRefusalsRequest)(nil),  // 10: cirrus.telemetry.v1.ReportRefusalsRequest
+	(*ServiceRefusals)(nil),        // 11: cirrus.telemetry.v1.ServiceRefusals
+	(*RequestLine)(nil),            // 12: cirrus.telemetry.v1.RequestLine
+	(*ReportRefusalsResponse)(nil), // 13: cirrus.telemetry.v1.ReportRefusalsResponse
+	nil,                            // 14: cirrus.telemetry.v1.Counts.RefusalsEntry
+	nil,                            // 15: cirrus.telemetry.v1.Counts.AbortsEntry
+	nil,                            // 16: cirrus.telemetry.v1.Counts.WakesEntry
+	nil,                            // 17: cirrus.telemetry.v1.ReadTotalsResponse.ServicesEntry
 }
 var file_telemetry_v1_telemetry_proto_depIdxs = []int32{
-	13, // 0: cirrus.telemetry.v1.Counts.refusals:type_name -> cirrus.telemetry.v1.Counts.RefusalsEntry
-	14, // 1: cirrus.telemetry.v1.Counts.aborts:type_name -> cirrus.telemetry.v1.Counts.AbortsEntry
+	14, // 0: cirrus.telemetry.v1.Counts.refusals:type_name -> cirrus.telemetry.v1.Counts.RefusalsEntry
+	15, // 1: cirrus.telemetry.v1.Counts.aborts:type_name -> cirrus.telemetry.v1.Counts.AbortsEntry
 	0,  // 2: cirrus.telemetry.v1.Counts.latency:type_name -> cirrus.telemetry.v1.Histogram
-	15, // 3: cirrus.telemetry.v1.Counts.wakes:type_name -> cirrus.telemetry.v1.Counts.WakesEntry
+	16, // 3: cirrus.telemetry.v1.Counts.wakes:type_name -> cirrus.telemetry.v1.Counts.WakesEntry
 	1,  // 4: cirrus.telemetry.v1.Row.counts:type_name -> cirrus.telemetry.v1.Counts
 	2,  // 5: cirrus.telemetry.v1.StoredRecord.rows:type_name -> cirrus.telemetry.v1.Row
 	2,  // 6: cirrus.telemetry.v1.StoredRecord.totals:type_name -> cirrus.telemetry.v1.Row
-	2,  // 7: cirrus.telemetry.v1.ReadHistoryResponse.rows:type_name -> cirrus.telemetry.v1.Row
-	16, // 8: cirrus.telemetry.v1.ReadTotalsResponse.services:type_name -> cirrus.telemetry.v1.ReadTotalsResponse.ServicesEntry
-	2,  // 9: cirrus.telemetry.v1.Totals.rows:type_name -> cirrus.telemetry.v1.Row
-	10, // 10: cirrus.telemetry.v1.ReportRefusalsRequest.services:type_name -> cirrus.telemetry.v1.ServiceRefusals
-	2,  // 11: cirrus.telemetry.v1.ServiceRefusals.rows:type_name -> cirrus.telemetry.v1.Row
-	11, // 12: cirrus.telemetry.v1.ServiceRefusals.lines:type_name -> cirrus.telemetry.v1.RequestLine
-	0,  // 13: cirrus.telemetry.v1.Counts.WakesEntry.value:type_name -> cirrus.telemetry.v1.Histogram
-	8,  // 14: cirrus.telemetry.v1.ReadTotalsResponse.ServicesEntry.value:type_name -> cirrus.telemetry.v1.Totals
-	4,  // 15: cirrus.telemetry.v1.MetricsService.ReadHistory:input_type -> cirrus.telemetry.v1.ReadHistoryRequest
-	6,  // 16: cirrus.telemetry.v1.MetricsService.ReadTotals:input_type -> cirrus.telemetry.v1.ReadTotalsRequest
-	9,  // 17: cirrus.telemetry.v1.RefusalService.ReportRefusals:input_type -> cirrus.telemetry.v1.ReportRefusalsRequest
-	5,  // 18: cirrus.telemetry.v1.MetricsService.ReadHistory:output_type -> cirrus.telemetry.v1.ReadHistoryResponse
-	7,  // 19: cirrus.telemetry.v1.MetricsService.ReadTotals:output_type -> cirrus.telemetry.v1.ReadTotalsResponse
-	12, // 20: cirrus.telemetry.v1.RefusalService.ReportRefusals:output_type -> cirrus.telemetry.v1.ReportRefusalsResponse
-	18, // [18:21] is the sub-list for method output_type
-	15, // [15:18] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	2,  // 7: cirrus.telemetry.v1.LoggedActivity.rows:type_name -> cirrus.telemetry.v1.Row
+	2,  // 8: cirrus.telemetry.v1.ReadHistoryResponse.rows:type_name -> cirrus.telemetry.v1.Row
+	17, // 9: cirrus.telemetry.v1.ReadTotalsResponse.services:type_name -> cirrus.telemetry.v1.ReadTotalsResponse.ServicesEntry
+	2,  // 10: cirrus.telemetry.v1.Totals.rows:type_name -> cirrus.telemetry.v1.Row
+	11, // 11: cirrus.telemetry.v1.ReportRefusalsRequest.services:type_name -> cirrus.telemetry.v1.ServiceRefusals
+	2,  // 12: cirrus.telemetry.v1.ServiceRefusals.rows:type_name -> cirrus.telemetry.v1.Row
+	12, // 13: cirrus.telemetry.v1.ServiceRefusals.lines:type_name -> cirrus.telemetry.v1.RequestLine
+	0,  // 14: cirrus.telemetry.v1.Counts.WakesEntry.value:type_name -> cirrus.telemetry.v1.Histogram
+	9,  // 15: cirrus.telemetry.v1.ReadTotalsResponse.ServicesEntry.value:type_name -> cirrus.telemetry.v1.Totals
+	5,  // 16: cirrus.telemetry.v1.MetricsService.ReadHistory:input_type -> cirrus.telemetry.v1.ReadHistoryRequest
+	7,  // 17: cirrus.telemetry.v1.MetricsService.ReadTotals:input_type -> cirrus.telemetry.v1.ReadTotalsRequest
+	10, // 18: cirrus.telemetry.v1.RefusalService.ReportRefusals:input_type -> cirrus.telemetry.v1.ReportRefusalsRequest
+	6,  // 19: cirrus.telemetry.v1.MetricsService.ReadHistory:output_type -> cirrus.telemetry.v1.ReadHistoryResponse
+	8,  // 20: cirrus.telemetry.v1.MetricsService.ReadTotals:output_type -> cirrus.telemetry.v1.ReadTotalsResponse
+	13, // 21: cirrus.telemetry.v1.RefusalService.ReportRefusals:output_type -> cirrus.telemetry.v1.ReportRefusalsResponse
+	19, // [19:22] is the sub-list for method output_type
+	16, // [16:19] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_telemetry_v1_telemetry_proto_init() }
@@ -969,7 +1066,7 @@ func file_telemetry_v1_telemetry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_telemetry_v1_telemetry_proto_rawDesc), len(file_telemetry_v1_telemetry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -2,6 +2,8 @@ package logs
 
 import (
 	"bytes"
+	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"hash/crc32"
 	"strconv"
@@ -29,22 +31,25 @@ type Entry struct {
 func appendEntry(data []byte, entry Entry) []byte {
 	start := len(data)
 	data = append(data, make([]byte, checksumLength)...)
-	data = fmt.Appendf(data, "%d %d %s %s\n", entry.Time.UnixNano(), uint64(entry.Revision), entry.Source, entry.Text)
-	copy(data[start:], formatChecksum(data[start+checksumLength:]))
+	data = append(strconv.AppendInt(data, entry.Time.UnixNano(), 10), ' ')
+	data = append(strconv.AppendUint(data, uint64(entry.Revision), 10), ' ')
+	data = append(append(append(append(data, entry.Source...), ' '), entry.Text...), '\n')
+	appendChecksum(data[start:start], data[start+checksumLength:])
 	return data
 }
 
 const checksumLength = len("c1:01234567 ")
 
-// formatChecksum returns the prefix of a line: the version of the format, and the CRC-32 of the rest.
-func formatChecksum(rest []byte) string {
-	return fmt.Sprintf("c1:%08x ", crc32.ChecksumIEEE(rest))
+// appendChecksum appends the prefix of a line: the version of the format, and the CRC-32 of the rest.
+func appendChecksum(data, rest []byte) []byte {
+	checksum := binary.BigEndian.AppendUint32(make([]byte, 0, 4), crc32.ChecksumIEEE(rest))
+	return append(hex.AppendEncode(append(data, "c1:"...), checksum), ' ')
 }
 
 // removeChecksum returns line unchanged unless it starts with its checksum. A line of the
 // first release, which has none, then parses as an entry, and a corrupt one does not.
 func removeChecksum(line []byte) []byte {
-	if len(line) > checksumLength && string(line[:checksumLength]) == formatChecksum(line[checksumLength:]) {
+	if len(line) > checksumLength && bytes.HasPrefix(line, appendChecksum(make([]byte, 0, checksumLength), line[checksumLength:])) {
 		return line[checksumLength:]
 	}
 	return line

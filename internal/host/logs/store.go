@@ -72,27 +72,8 @@ func Open(directory string) (*Store, error) {
 	}, nil
 }
 
-// OpenBuffered is Open for a caller that calls Flush periodically. Readers and followers do not wait for that.
-func OpenBuffered(directory string) (*Store, error) {
-	store, err := Open(directory)
-	if err == nil {
-		store.isBuffered = true
-	}
-	return store, err
-}
-
-// FormatCurrentPath returns the file to which Flush appends the entries of a service.
-func (s *Store) FormatCurrentPath(service naming.ServiceIdentity) string {
-	return s.formatPath(service, currentSuffix)
-}
-
 func (s *Store) formatPath(service naming.ServiceIdentity, suffix string) string {
 	return filepath.Join(s.directory, filepath.Base(string(service))+suffix)
-}
-
-// AppendLine adds an entry with the current time. source contains no space, and text is valid UTF-8 without a line feed.
-func (s *Store) AppendLine(service naming.ServiceIdentity, revision naming.Revision, source, text string) {
-	s.appendEncoded(service, appendEntry(nil, Entry{time.Now(), revision, source, text}))
 }
 
 // appendEncoded adds one encoded entry to the log of a service.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 	"unicode/utf8"
 
 	"cirrus.example/cirrus/internal/model/naming"
@@ -95,5 +96,5 @@ func (w *Writer) endLineLocked() {
 }
 
 func (w *Writer) emitEntry(text string) {
-	w.store.AppendLine(w.service, w.revision, w.source, text)
+	w.store.appendEncoded(w.service, appendEntry(nil, Entry{time.Now(), w.revision, w.source, text}))
 }

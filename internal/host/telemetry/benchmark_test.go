@@ -34,7 +34,7 @@ func BenchmarkRequest(b *testing.B) {
 			}
 			requestCount, startTime := 0, readCPUTime(b)
 			for b.Loop() {
-				for range time.Minute / flushInterval {
+				for range checkpointInterval / flushInterval {
 					for range load.serviceCount * load.rate * int(flushInterval/time.Second) {
 						requestCount++
 						source, latency := sources[requestCount%len(sources)], time.Duration(500+requestCount*997%30_011)*time.Microsecond
@@ -45,6 +45,7 @@ func BenchmarkRequest(b *testing.B) {
 					}
 					store.Flush()
 				}
+				store.writeCheckpoint()
 			}
 			b.ReportMetric(float64(readCPUTime(b)-startTime)/float64(requestCount), "cpu-ns/request")
 		})

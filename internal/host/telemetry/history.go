@@ -28,15 +28,16 @@ const (
 	maxTotalsRevisionCount = 16
 )
 
-// history is a directory with one file of records for each service. Only readTotals may run beside another method.
+// history is a directory with one file of records for each service. Its methods must not run concurrently.
 type history struct{ directory string }
 
 func (h history) formatPath(service naming.ServiceIdentity) string {
 	return filepath.Join(h.directory, filepath.Base(string(service)))
 }
 
-// appendRows adds one record to the file of service, without a sync. After an error, the file does not have the rows.
-func (h history) appendRows(service naming.ServiceIdentity, rows []*telemetryv1.Row, lastGap int64, now time.Time) error {
+// appendUpdate adds the rows and the gap of update to the file of service, unless that has its checkpoint.
+// It does not sync. After an error, the file does not have the rows.
+func (h history) appendUpdate(service naming.ServiceIdentity, update *telemetryv1.StoredRecord, now time.Time) error {
 	file, err := os.OpenFile(h.formatPath(service), os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
@@ -47,11 +48,11 @@ func (h history) appendRows(service naming.ServiceIdentity, rows []*telemetryv1.
 		return err
 	}
 	record, isTerminated, err := readLastRecord(file, size)
-	if err != nil {
+	if err != nil || record.CheckpointId == update.CheckpointId {
 		return err
 	}
-	record.Rows, record.Totals = rows, addToTotals(record.Totals, rows, now)
-	record.LastGapUnixSeconds = max(record.LastGapUnixSeconds, lastGap)
+	record.Rows, record.Totals = update.Rows, addToTotals(record.Totals, update.Rows, now)
+	record.LastGapUnixSeconds, record.CheckpointId = max(record.LastGapUnixSeconds, update.LastGapUnixSeconds), update.CheckpointId
 	var data []byte
 	if !isTerminated {
 		data = []byte{'\n'}
@@ -72,6 +73,9 @@ func (h history) appendRows(service naming.ServiceIdentity, rows []*telemetryv1.
 
 // addToTotals returns totals with rows added, and without expired revisions. It modifies totals.
 func addToTotals(totals, rows []*telemetryv1.Row, now time.Time) []*telemetryv1.Row {
+	totals = slices.DeleteFunc(totals, func(total *telemetryv1.Row) bool {
+		return total.StartUnixSeconds < now.Add(-totalsRetention).Unix()
+	})
 	for _, row := range rows {
 		index := slices.IndexFunc(totals, func(total *telemetryv1.Row) bool { return total.Revision == row.Revision })
 		if index < 0 {
@@ -80,9 +84,6 @@ func addToTotals(totals, rows []*telemetryv1.Row, now time.Time) []*telemetryv1.
 		totals[index].StartUnixSeconds = max(totals[index].StartUnixSeconds, row.StartUnixSeconds)
 		metrics.MergeSequential(totals[index].Counts, row.Counts)
 	}
-	totals = slices.DeleteFunc(totals, func(total *telemetryv1.Row) bool {
-		return total.StartUnixSeconds < now.Add(-totalsRetention).Unix()
-	})
 	slices.SortStableFunc(totals, func(a, b *telemetryv1.Row) int { return cmp.Compare(b.StartUnixSeconds, a.StartUnixSeconds) })
 	return totals[:min(len(totals), maxTotalsRevisionCount)]
 }
@@ -153,7 +154,7 @@ func (h history) readTotals(service naming.ServiceIdentity, now time.Time) ([]*t
 		return nil, nil
 	}
 	record, _, err := readLastRecord(file, info.Size())
-	return addToTotals(record.GetTotals(), nil, now), err
+	return record.GetTotals(), err
 }
 
 // deleteIfExpired also deletes the temporary file of a compaction that a crash has interrupted.

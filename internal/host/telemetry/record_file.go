@@ -25,24 +25,20 @@ func formatRecordHeader(payload []byte) string {
 }
 
 // appendRecord encodes record as the line "m1:CRC32 BASE64". With lines, a reader finds the record after a damaged one.
-func appendRecord(data []byte, record *telemetryv1.StoredRecord) ([]byte, error) {
+func appendRecord(data []byte, record proto.Message) ([]byte, error) {
 	message, err := proto.Marshal(record)
 	payload := base64.RawStdEncoding.AppendEncode(nil, message)
 	return append(append(append(data, formatRecordHeader(payload)...), payload...), '\n'), err
 }
 
-// decodeRecord returns nil if line is torn or corrupt.
-func decodeRecord(line []byte) *telemetryv1.StoredRecord {
+// decodeRecord sets record, unless line is torn or corrupt.
+func decodeRecord(line []byte, record proto.Message) (isIntact bool) {
 	line = bytes.TrimSuffix(line, []byte("\n"))
 	if len(line) < recordHeaderLength || string(line[:recordHeaderLength]) != formatRecordHeader(line[recordHeaderLength:]) {
-		return nil
+		return false
 	}
-	record := &telemetryv1.StoredRecord{}
 	message, err := base64.RawStdEncoding.AppendDecode(nil, line[recordHeaderLength:])
-	if err != nil || proto.Unmarshal(message, record) != nil {
-		return nil
-	}
-	return record
+	return err == nil && proto.Unmarshal(message, record) == nil
 }
 
 // decodeFile returns the last intact record with the rows of all intact records.
@@ -52,8 +48,8 @@ func decodeFile(data []byte, modifiedUnixSeconds int64) *telemetryv1.StoredRecor
 	var lastGap int64
 	last, followsDamage := &telemetryv1.StoredRecord{}, false
 	for line := range bytes.Lines(data) {
-		record := decodeRecord(line)
-		if record == nil {
+		record := &telemetryv1.StoredRecord{}
+		if !decodeRecord(line, record) {
 			followsDamage = true
 			continue
 		}
@@ -80,7 +76,7 @@ func readLastRecord(file *os.File, size int64) (record *telemetryv1.StoredRecord
 		isTerminated = size == 0 || tail[length-1] == '\n'
 		for len(tail) > 0 {
 			start := bytes.LastIndexByte(tail[:len(tail)-1], '\n') + 1
-			if record = decodeRecord(tail[start:]); record != nil {
+			if record = new(telemetryv1.StoredRecord); decodeRecord(tail[start:], record) {
 				return record, isTerminated, nil
 			}
 			tail = tail[:start]

@@ -26,11 +26,30 @@ type Source struct {
 	Revision naming.Revision
 }
 
-// activity is what a service has done since the last flush.
+// activity is what a service has done in one period.
 type activity struct {
-	rows                metrics.Table
-	lastGapUnixSeconds  int64
+	rows               metrics.Table
+	lastGapUnixSeconds int64
+	// requestLines has the results of logs.BufferedStore.AppendAndCopy.
+	requestLines        []byte
 	successes, failures lineBudget
+}
+
+func ensureActivity(activities map[naming.ServiceIdentity]*activity, service naming.ServiceIdentity) *activity {
+	found := activities[service]
+	if found == nil {
+		found = &activity{rows: metrics.Table{}}
+		activities[service] = found
+	}
+	return found
+}
+
+// addRows shares no memory with rows.
+func (a *activity) addRows(rows []*telemetryv1.Row, lastGapUnixSeconds int64) {
+	for _, row := range rows {
+		a.rows.AddRow(row, time.Minute)
+	}
+	a.lastGapUnixSeconds = max(a.lastGapUnixSeconds, lastGapUnixSeconds)
 }
 
 type lineBudget struct{ loggedCount, omittedCount uint64 }
@@ -52,14 +71,14 @@ type instanceGroup struct {
 
 // Recorder counts events in memory. Its methods never wait for I/O, and are safe for concurrent use.
 type Recorder struct {
-	requestLog *logs.Store
+	requestLog logs.BufferedStore
 
 	mutex      sync.Mutex
 	activities map[naming.ServiceIdentity]*activity
 	instances  map[Source]instanceGroup
 }
 
-func newRecorder(requestLog *logs.Store) *Recorder {
+func newRecorder(requestLog logs.BufferedStore) *Recorder {
 	return &Recorder{
 		requestLog: requestLog,
 		activities: map[naming.ServiceIdentity]*activity{},
@@ -67,18 +86,9 @@ func newRecorder(requestLog *logs.Store) *Recorder {
 	}
 }
 
-func (r *Recorder) ensureActivityLocked(service naming.ServiceIdentity) *activity {
-	found := r.activities[service]
-	if found == nil {
-		found = &activity{rows: metrics.Table{}}
-		r.activities[service] = found
-	}
-	return found
-}
-
 func (r *Recorder) ensureRowLocked(source Source, now time.Time) *telemetryv1.Counts {
 	key := metrics.NewRowKey(now.Unix(), time.Minute, uint64(source.Revision))
-	return r.ensureActivityLocked(source.Service).rows.EnsureRow(key)
+	return ensureActivity(r.activities, source.Service).rows.EnsureRow(key)
 }
 
 func (r *Recorder) updateRow(source Source, update func(*telemetryv1.Counts)) {
@@ -144,34 +154,34 @@ func (r *Recorder) meterInstancesLocked(source Source, delta int, now time.Time)
 // LogRequest adds a request that has just ended to the request log, unless the service is over maxLinesPerFlush.
 // It sets line.StartTime.
 func (r *Recorder) LogRequest(source Source, instance string, line *requestlog.Line) {
-	if r.takeLine(source.Service, line.IsFailure()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	target := ensureActivity(r.activities, source.Service)
+	budget := &target.successes
+	if line.IsFailure() {
+		budget = &target.failures
+	}
+	if budget.takeLine() {
 		line.StartTime = time.Now().Add(-line.Duration)
-		r.requestLog.AppendLine(source.Service, source.Revision, instance, line.Encode())
+		r.appendLineLocked(target, source, instance, line.Encode())
 	}
 }
 
-func (r *Recorder) takeLine(service naming.ServiceIdentity, isFailure bool) (isLogged bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if isFailure {
-		return r.ensureActivityLocked(service).failures.takeLine()
-	}
-	return r.ensureActivityLocked(service).successes.takeLine()
+// appendLineLocked reads the clock under the mutex, so a service's entries are in the order of their times.
+func (r *Recorder) appendLineLocked(target *activity, source Source, instance, text string) {
+	target.requestLines = r.requestLog.AppendAndCopy(target.requestLines, source.Service, source.Revision, instance, text)
 }
 
 // AddRefusals adds a router's report on service.
 func (r *Recorder) AddRefusals(service naming.ServiceIdentity, report *telemetryv1.ServiceRefusals) {
 	r.mutex.Lock()
-	target := r.ensureActivityLocked(service)
-	for _, row := range report.Rows {
-		target.rows.AddRow(row, time.Minute)
-	}
+	defer r.mutex.Unlock()
+	target := ensureActivity(r.activities, service)
+	target.addRows(report.Rows, report.LastGapUnixSeconds)
 	target.failures.omittedCount += report.OmittedLineCount
-	r.mutex.Unlock()
-	r.recordGap(service, report.LastGapUnixSeconds)
 	for _, line := range report.Lines {
-		if r.takeLine(service, true) {
-			r.requestLog.AppendLine(service, naming.Revision(line.Revision), cmp.Or(line.InstanceId, noInstance), line.Text)
+		if target.failures.takeLine() {
+			r.appendLineLocked(target, Source{service, naming.Revision(line.Revision)}, cmp.Or(line.InstanceId, noInstance), line.Text)
 		}
 	}
 }
@@ -180,56 +190,47 @@ func (r *Recorder) AddRefusals(service naming.ServiceIdentity, report *telemetry
 func (r *Recorder) recordGap(service naming.ServiceIdentity, unixSeconds int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	target := r.ensureActivityLocked(service)
-	target.lastGapUnixSeconds = max(target.lastGapUnixSeconds, unixSeconds)
+	ensureActivity(r.activities, service).addRows(nil, unixSeconds)
 }
 
 // logOmissions adds a notice to the request log if it lacks requests of service that no earlier notice has counted.
 func (r *Recorder) logOmissions(service naming.ServiceIdentity) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if found := r.activities[service]; found != nil {
-		r.logOmissionsOf(service, found)
-	}
+	r.logOmissionsLocked(service)
 }
 
-// logOmissionsOf needs exclusive access to source.
-func (r *Recorder) logOmissionsOf(service naming.ServiceIdentity, source *activity) {
-	if source.successes.omittedCount+source.failures.omittedCount > 0 {
-		r.requestLog.AppendLine(service, 0, logs.PlatformSource, fmt.Sprintf(
+func (r *Recorder) logOmissionsLocked(service naming.ServiceIdentity) {
+	if target := r.activities[service]; target != nil && target.successes.omittedCount+target.failures.omittedCount > 0 {
+		r.appendLineLocked(target, Source{Service: service}, logs.PlatformSource, fmt.Sprintf(
 			"sampling: omitted %d successful and %d failed requests, which the metrics count",
-			source.successes.omittedCount, source.failures.omittedCount))
-		source.successes.omittedCount, source.failures.omittedCount = 0, 0
+			target.successes.omittedCount, target.failures.omittedCount))
+		target.successes.omittedCount, target.failures.omittedCount = 0, 0
 	}
 }
 
 // takeActivities returns everything since its last call. Nothing remains of a service without an instance.
 func (r *Recorder) takeActivities() map[naming.ServiceIdentity]*activity {
 	r.mutex.Lock()
-	now := time.Now()
+	defer r.mutex.Unlock()
+	now, taken := time.Now(), r.activities
 	for source := range r.instances {
 		r.meterInstancesLocked(source, 0, now)
 	}
-	taken := r.activities
-	r.activities = map[naming.ServiceIdentity]*activity{}
-	r.mutex.Unlock()
-	for service, source := range taken {
-		r.logOmissionsOf(service, source)
+	for service := range taken {
+		r.logOmissionsLocked(service)
 	}
+	r.activities = map[naming.ServiceIdentity]*activity{}
 	return taken
 }
 
-// copyActivity returns the rows and the last gap that takeActivities would return for service.
-func (r *Recorder) copyActivity(service naming.ServiceIdentity) ([]*telemetryv1.Row, int64) {
+// copyActivity returns the rows and the gap of service since the last takeActivities.
+func (r *Recorder) copyActivity(service naming.ServiceIdentity) *activity {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	found := r.activities[service]
-	if found == nil {
-		return nil, 0
+	copied := &activity{rows: metrics.Table{}}
+	if found := r.activities[service]; found != nil {
+		copied.addRows(found.rows.ListRows(), found.lastGapUnixSeconds)
 	}
-	copied := metrics.Table{}
-	for key, counts := range found.rows {
-		metrics.MergeSequential(copied.EnsureRow(key), counts)
-	}
-	return copied.ListRows(), found.lastGapUnixSeconds
+	return copied
 }

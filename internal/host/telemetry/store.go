@@ -1,10 +1,12 @@
 // Package telemetry keeps the metrics and the request log of each service that runs on a host.
 //
 // A host records the requests that it delivers, and routers report all others, so each has one writer.
-// Events are counted in memory, and appended to the service's files every flushInterval. A request or
-// a wake therefore waits for no write, and a dormant service has files but no memory. Files are named
-// by naming.ServiceIdentity, and stay on the host when the service moves: a controller adds up the
-// parts of all hosts that the service has had.
+// A Recorder counts events in memory, so a request or a wake waits for no write. Every flushInterval, one
+// write appends the new activity of all services to a write-ahead log. Every checkpointInterval it moves
+// to the files of each service, after which a dormant service has no memory.
+//
+// Files are named by naming.ServiceIdentity, and stay on the host when the service moves: a controller
+// adds up the parts of all hosts that the service has had.
 package telemetry
 
 import (
@@ -33,8 +35,9 @@ import (
 
 const (
 	// flushInterval, a router's report interval and the sync must add up to less than the 10 s that a crash may lose.
-	flushInterval   = 5 * time.Second
-	collectInterval = time.Hour
+	flushInterval      = 5 * time.Second
+	checkpointInterval = time.Minute
+	collectInterval    = time.Hour
 	// maxConcurrentSyncs lets the file system commit the files of many services together.
 	maxConcurrentSyncs = 8
 )
@@ -44,25 +47,58 @@ type Store struct {
 	*Recorder
 	warnings rate.Sometimes
 
-	flushMutex sync.Mutex
-	// fileMutex is held while rows move from memory to a file, so that a reader sees each once.
+	// flushMutex serializes flushes and checkpoints. It is taken before fileMutex.
+	flushMutex    sync.Mutex
+	writeAheadLog writeAheadLog
+	// fileMutex is held while rows move from the Recorder to flushed or from there to a file, so a reader sees each once.
 	fileMutex sync.Mutex
 	history   history
-	// unwritten has the activities that the running Flush has taken and not yet written.
-	unwritten map[naming.ServiceIdentity]*activity
+	// flushed has the rows and gaps of the write-ahead log.
+	flushed map[naming.ServiceIdentity]*activity
 }
 
-// Open returns the store in a host's data directory.
+// Open returns the store in a host's data directory, with what the previous process has flushed.
 func Open(dataDirectory string) (*Store, error) {
 	requestLog, err := logs.OpenBuffered(filepath.Join(dataDirectory, "requests"))
 	if err != nil {
 		return nil, err
 	}
-	directory := filepath.Join(dataDirectory, "metrics", "v1")
-	if err := atomicfile.MkdirAll(directory, 0o700); err != nil {
-		return nil, fmt.Errorf("open metrics store: %w", err)
+	directory := filepath.Join(dataDirectory, "metrics")
+	s := &Store{
+		Recorder:      newRecorder(requestLog),
+		warnings:      rate.Sometimes{Interval: time.Minute},
+		writeAheadLog: writeAheadLog{path: filepath.Join(directory, "wal-v1"), checkpointID: newCheckpointID()},
+		history:       history{filepath.Join(directory, "v1")},
+		flushed:       map[naming.ServiceIdentity]*activity{},
 	}
-	return &Store{Recorder: newRecorder(requestLog), history: history{directory}, warnings: rate.Sometimes{Interval: time.Minute}}, nil
+	s.warnIfFailed(errors.Join(s.createDirectories(), s.replayWriteAheadLog()))
+	s.writeCheckpoint()
+	return s, nil
+}
+
+// createDirectories is repeated before writes, so that a host can start on a full disk.
+func (s *Store) createDirectories() error {
+	return errors.Join(atomicfile.MkdirAll(s.history.directory, 0o700), atomicfile.MkdirAll(s.requestLog.GetDirectory(), 0o700))
+}
+
+func (s *Store) warnIfFailed(err error) {
+	if err != nil {
+		s.warnings.Do(func() { slog.Warn("cannot store the metrics or the request log of a service", "error", err) })
+	}
+}
+
+func (s *Store) replayWriteAheadLog() error {
+	records, err := s.writeAheadLog.readActivities()
+	requestLines := map[naming.ServiceIdentity][]byte{}
+	for _, record := range records {
+		service := naming.ServiceIdentity(record.ServiceIdentity)
+		ensureActivity(s.flushed, service).addRows(record.Rows, record.LastGapUnixSeconds)
+		requestLines[service] = append(requestLines[service], record.RequestLines...)
+	}
+	for service, lines := range requestLines {
+		err = errors.Join(err, s.requestLog.RestoreCopies(service, lines))
+	}
+	return err
 }
 
 // Run flushes the store and deletes expired files until ctx ends.
@@ -70,6 +106,7 @@ func (s *Store) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	loops.Go(func() { repeatUntilDone(ctx, flushInterval, s.Flush) })
+	loops.Go(func() { repeatUntilDone(ctx, checkpointInterval, s.writeCheckpoint) })
 	s.deleteExpiredFiles()
 	repeatUntilDone(ctx, collectInterval, s.deleteExpiredFiles)
 }
@@ -85,36 +122,52 @@ func repeatUntilDone(ctx context.Context, interval time.Duration, task func()) {
 	}
 }
 
-// Flush makes everything recorded so far durable. Counts that the disk refuses become a gap, which readers are told of.
+// Flush makes everything recorded so far durable.
 func (s *Store) Flush() {
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
 	s.fileMutex.Lock()
-	s.unwritten = s.takeActivities()
-	services := slices.Collect(maps.Keys(s.unwritten))
-	s.fileMutex.Unlock()
-	s.requestLog.Flush()
-	var lastError error
-	for _, service := range services {
-		if err := s.writeActivity(service); err != nil {
-			lastError = err
-		}
+	activities := s.takeActivities()
+	for service, source := range activities {
+		ensureActivity(s.flushed, service).addRows(source.rows.ListRows(), source.lastGapUnixSeconds)
 	}
-	if err := errors.Join(lastError, s.syncFiles(services)); err != nil {
-		s.warnings.Do(func() { slog.Warn("cannot store the metrics of a service", "error", err) })
+	s.fileMutex.Unlock()
+	if len(activities) > 0 {
+		s.warnIfFailed(s.writeAheadLog.appendActivities(activities))
+	}
+	for service := range activities {
+		s.requestLog.FlushIfLarge(service)
 	}
 }
 
-func (s *Store) writeActivity(service naming.ServiceIdentity) error {
+// writeCheckpoint empties the write-ahead log. Counts that the disk refuses become a gap, which readers are told of.
+func (s *Store) writeCheckpoint() {
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	services := slices.Collect(maps.Keys(s.flushed))
+	if len(services) == 0 {
+		return
+	}
+	s.warnIfFailed(s.createDirectories())
+	s.requestLog.Flush()
+	for _, service := range services {
+		s.warnIfFailed(s.writeRows(service))
+	}
+	s.warnIfFailed(errors.Join(s.syncFiles(services), s.writeAheadLog.reset()))
+}
+
+func (s *Store) writeRows(service naming.ServiceIdentity) error {
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()
-	source := s.unwritten[service]
-	delete(s.unwritten, service)
-	if s.requestLog.IsDeleted(service) || len(source.rows) == 0 && source.lastGapUnixSeconds == 0 {
+	rows, lastGap := s.flushed[service].rows.ListRows(), s.flushed[service].lastGapUnixSeconds
+	if delete(s.flushed, service); len(s.flushed) == 0 {
+		s.flushed = map[naming.ServiceIdentity]*activity{} // A map never shrinks.
+	}
+	if s.requestLog.IsDeleted(service) || len(rows) == 0 && lastGap == 0 {
 		return nil
 	}
-	rows, lastGap := source.rows.ListRows(), source.lastGapUnixSeconds
-	err := s.history.appendRows(service, rows, lastGap, time.Now())
+	update := &telemetryv1.StoredRecord{Rows: rows, LastGapUnixSeconds: lastGap, CheckpointId: s.writeAheadLog.checkpointID}
+	err := s.history.appendUpdate(service, update, time.Now())
 	if err != nil {
 		if len(rows) > 0 {
 			lastGap = max(lastGap, rows[len(rows)-1].StartUnixSeconds)
@@ -125,17 +178,14 @@ func (s *Store) writeActivity(service naming.ServiceIdentity) error {
 }
 
 func (s *Store) syncFiles(services []naming.ServiceIdentity) error {
+	paths := []string{s.history.directory, s.requestLog.GetDirectory()}
+	for _, service := range services {
+		paths = append(append(paths, s.history.formatPath(service)), s.requestLog.ListPaths(service)...)
+	}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentSyncs)
-	directories := map[string]bool{}
-	for _, service := range services {
-		for _, path := range []string{s.history.formatPath(service), s.requestLog.FormatCurrentPath(service)} {
-			directories[filepath.Dir(path)] = true
-			group.Go(func() error { return syncIfPresent(path) })
-		}
-	}
-	for directory := range directories {
-		group.Go(func() error { return atomicfile.SyncDirectory(directory) })
+	for _, path := range paths {
+		group.Go(func() error { return syncIfPresent(path) })
 	}
 	return group.Wait()
 }
@@ -158,23 +208,31 @@ func (s *Store) ReadHistory(service naming.ServiceIdentity, startTime time.Time,
 	if err != nil {
 		return nil, fmt.Errorf("read the metrics of service %q: %w", service, err)
 	}
-	recentRows, lastGap := s.copyActivity(service)
-	if source := s.unwritten[service]; source != nil {
-		recentRows, lastGap = append(recentRows, source.rows.ListRows()...), max(lastGap, source.lastGapUnixSeconds)
+	recent := s.copyActivity(service)
+	if source := s.flushed[service]; source != nil {
+		recent.addRows(source.rows.ListRows(), source.lastGapUnixSeconds)
 	}
 	table := metrics.Table{}
-	for _, row := range slices.Concat(content.Rows, recentRows) {
+	for _, row := range slices.Concat(content.Rows, recent.rows.ListRows()) {
 		if row.StartUnixSeconds >= startTime.Unix() {
 			table.AddRow(row, step)
 		}
 	}
-	hasGap := max(lastGap, content.LastGapUnixSeconds) >= startTime.Unix()
+	hasGap := max(recent.lastGapUnixSeconds, content.LastGapUnixSeconds) >= startTime.Unix()
 	return &telemetryv1.ReadHistoryResponse{Rows: table.ListRows(), HasGap: hasGap}, nil
 }
 
-// ReadTotals returns StoredRecord.totals. It omits the counts in memory, so that a restart does not lower a total.
+// ReadTotals returns StoredRecord.totals. It omits the counts since the last Flush, so that a crash lowers no total.
 func (s *Store) ReadTotals(service naming.ServiceIdentity) ([]*telemetryv1.Row, error) {
-	return s.history.readTotals(service, time.Now())
+	s.fileMutex.Lock()
+	defer s.fileMutex.Unlock()
+	now := time.Now()
+	totals, err := s.history.readTotals(service, now)
+	var rows []*telemetryv1.Row
+	if source := s.flushed[service]; source != nil {
+		rows = source.rows.ListRows()
+	}
+	return addToTotals(totals, rows, now), err
 }
 
 // ReadRequestLog is logs.Store.Read for the request log.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	telemetryv1 "cirrus.example/cirrus/api/telemetry/v1"
+	"cirrus.example/cirrus/internal/host/logs"
 	"cirrus.example/cirrus/internal/model/metrics"
 	"cirrus.example/cirrus/internal/model/naming"
 	"cirrus.example/cirrus/internal/model/requestlog"
@@ -26,6 +28,18 @@ func openStore(t testing.TB, directory string) *Store {
 	store, err := Open(directory)
 	require.NoError(t, err)
 	return store
+}
+
+func flushAndCheckpoint(store *Store) {
+	store.Flush()
+	store.writeCheckpoint()
+}
+
+func readRequestLog(t *testing.T, store *Store) []logs.Entry {
+	entries, follower, err := store.ReadRequestLog(webSource.Service)
+	require.NoError(t, err)
+	follower.Close()
+	return entries
 }
 
 // readSum returns the sum of the rows of webSource within period, and whether the store reports a gap.
@@ -69,24 +83,26 @@ func TestRunStoresWithinTheFlushIntervalAndKeepsNothingOfADormantService(t *test
 		files, err := filepath.Glob(filepath.Join(directory, "*", "v1", "*"))
 		require.NoError(t, err)
 		require.Empty(t, files, "a wake or a request caused a write")
+		require.NoFileExists(t, store.writeAheadLog.path)
 		time.Sleep(6 * time.Second)
 		endSecond()
 		time.Sleep(flushInterval)
 		synctest.Wait()
+		crashedDirectory := t.TempDir()
+		require.NoError(t, os.CopyFS(crashedDirectory, os.DirFS(directory)))
+		time.Sleep(checkpointInterval)
+		synctest.Wait()
 		require.Empty(t, store.activities)
 		require.Empty(t, store.instances)
-		require.Empty(t, store.unwritten)
+		require.Empty(t, store.flushed)
 
-		restarted := openStore(t, directory)
+		restarted := openStore(t, crashedDirectory)
 		sum, _ := readSum(t, restarted, time.Hour)
 		require.EqualValues(t, 8000, sum.InstanceMillis)
 		require.EqualValues(t, 2, sum.PeakInstanceCount)
 		require.EqualValues(t, 1, metrics.CountSamples(sum.Wakes["boot"]))
 		requireTotal(t, restarted, 1)
-		entries, follower, err := restarted.ReadRequestLog(webSource.Service)
-		require.NoError(t, err)
-		follower.Close()
-		require.Len(t, entries, 1)
+		require.Len(t, readRequestLog(t, restarted), 1)
 	})
 }
 
@@ -94,14 +110,15 @@ func TestFileIsBoundedAndKeepsEachResolutionForItsRetention(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const interval, stepCount = 10 * time.Minute, 80 * 24 * 6
 		files, random := history{t.TempDir()}, rand.New(rand.NewPCG(1, 2))
-		store := &Store{Recorder: newRecorder(nil), history: files}
+		store := &Store{Recorder: newRecorder(logs.BufferedStore{}), history: files}
 		var maxSize int64
 		for range stepCount {
 			time.Sleep(interval)
 			for range 20 {
 				store.CountResponse(webSource, 200, time.Duration(random.Int64N(int64(time.Second))))
 			}
-			require.NoError(t, files.appendRows(webSource.Service, store.takeActivities()[webSource.Service].rows.ListRows(), 0, time.Now()))
+			update := &telemetryv1.StoredRecord{Rows: store.takeActivities()[webSource.Service].rows.ListRows(), CheckpointId: newCheckpointID()}
+			require.NoError(t, files.appendUpdate(webSource.Service, update, time.Now()))
 			info, err := os.Stat(files.formatPath(webSource.Service))
 			require.NoError(t, err)
 			maxSize = max(maxSize, info.Size())
@@ -132,7 +149,7 @@ func TestDamageLosesOneRecordAndIsReportedForItsPeriod(t *testing.T) {
 				store := openStore(t, t.TempDir())
 				storeResponse := func() {
 					store.CountResponse(webSource, 200, time.Millisecond)
-					store.Flush()
+					flushAndCheckpoint(store)
 				}
 				storeResponse()
 				storeResponse()
@@ -158,14 +175,48 @@ func TestDamageLosesOneRecordAndIsReportedForItsPeriod(t *testing.T) {
 func TestFailedWriteBecomesAGap(t *testing.T) {
 	directory := t.TempDir()
 	store := openStore(t, directory)
-	require.NoError(t, os.Remove(store.history.directory))
+	path := store.history.formatPath(webSource.Service)
+	require.NoError(t, os.Symlink("missing/file", path))
 	store.CountResponse(webSource, 200, time.Millisecond)
-	store.Flush()
+	flushAndCheckpoint(store)
 	requireResponseCount(t, store, time.Hour, 0, true)
-	require.NoError(t, os.Mkdir(store.history.directory, 0o700))
+	require.NoError(t, os.Remove(path))
 	store.Flush()
-	require.Empty(t, store.activities)
 	requireResponseCount(t, openStore(t, directory), time.Hour, 0, true)
+}
+
+func TestCrashDuringACheckpointRepeatsNothing(t *testing.T) {
+	const roundCount, roundLength = 12, maxLinesPerFlush
+	for name, interruptCheckpoint := range map[string]func(*Store){
+		"before it":       func(*Store) {},
+		"after the lines": func(store *Store) { store.requestLog.Flush() },
+		"after the rows":  func(store *Store) { _ = store.writeRows(webSource.Service) },
+		"after both":      (*Store).writeCheckpoint,
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			store := openStore(t, directory)
+			for round := range roundCount { // The lines exceed one buffer, so some are written early.
+				for range roundLength {
+					store.CountResponse(webSource, 200, time.Millisecond)
+					store.LogRequest(webSource, "instance", &requestlog.Line{Head: requestlog.Head("id GET /" + strings.Repeat("a", 120))})
+				}
+				if store.Flush(); round == 0 {
+					store.writeCheckpoint()
+				}
+			}
+			logged, err := os.ReadFile(store.writeAheadLog.path)
+			require.NoError(t, err)
+			interruptCheckpoint(store)
+			require.NoError(t, os.WriteFile(store.writeAheadLog.path, append(logged, "m1:torn"...), 0o600))
+			for range 2 {
+				restarted := openStore(t, directory)
+				requireResponseCount(t, restarted, time.Hour, roundCount*roundLength, false)
+				requireTotal(t, restarted, roundCount*roundLength)
+				require.Len(t, readRequestLog(t, restarted), roundCount*roundLength)
+			}
+		})
+	}
 }
 
 func TestReaderSeesEachResponseOnceDuringFlushes(t *testing.T) {
@@ -178,7 +229,7 @@ func TestReaderSeesEachResponseOnceDuringFlushes(t *testing.T) {
 			case <-done:
 				return
 			default:
-				store.Flush()
+				flushAndCheckpoint(store)
 			}
 		}
 	})
@@ -198,13 +249,13 @@ func TestDeletedAndExpiredServicesHaveNoFiles(t *testing.T) {
 			store.CountResponse(Source{service, 1}, 200, time.Millisecond)
 			store.LogRequest(Source{service, 1}, "instance", &requestlog.Line{})
 		}
-		store.Flush()
+		flushAndCheckpoint(store)
 	}
 	recordRequests("deleted", "expired", "dormant")
 	store.Delete([]naming.ServiceIdentity{"deleted"})
 	recordRequests("deleted") // A stream can outlast its service.
 	for service, age := range map[naming.ServiceIdentity]time.Duration{"expired": 31 * 24 * time.Hour, "dormant": 29 * 24 * time.Hour} {
-		for _, path := range []string{store.history.formatPath(service), store.requestLog.FormatCurrentPath(service)} {
+		for _, path := range []string{store.history.formatPath(service), store.requestLog.ListPaths(service)[0]} {
 			require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-age)))
 		}
 	}
@@ -214,7 +265,7 @@ func TestDeletedAndExpiredServicesHaveNoFiles(t *testing.T) {
 	require.Equal(t, []string{store.history.formatPath("dormant")}, files)
 }
 
-// testdata/v1 is in the first format of both files, which every later release must read.
+// testdata/v1 is in the first format of the metrics, the request log and the write-ahead log, which every later release must read.
 func TestStoredFormatOpens(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/v1")))
@@ -226,10 +277,8 @@ func TestStoredFormatOpens(t *testing.T) {
 	assert.InEpsilon(t, 40*time.Millisecond, metrics.ComputeQuantile(sum.Wakes["resume"], 0.5), 0.05)
 	assert.Equal(t, map[string]uint64{"no_capacity": 3}, sum.Refusals)
 	assert.EqualValues(t, 1, sum.CrashCount)
-	entries, follower, err := store.ReadRequestLog(webSource.Service)
-	require.NoError(t, err)
-	follower.Close()
-	require.Len(t, entries, 1)
+	entries := readRequestLog(t, store)
+	require.Len(t, entries, 2)
 	line, err := requestlog.Decode(entries[0].Text)
 	require.NoError(t, err)
 	assert.Equal(t, requestlog.Head("00ff GET /cart "), line.Head)

@@ -1,0 +1,65 @@
+package logs
+
+import (
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/model/naming"
+)
+
+// BufferedStore is a Store whose owner decides when it writes, and keeps a durable copy of the entries until then.
+// Readers and followers do not wait for a write.
+type BufferedStore struct{ *Store }
+
+// OpenBuffered is Open for a BufferedStore.
+func OpenBuffered(directory string) (BufferedStore, error) {
+	store, err := Open(directory)
+	if err == nil {
+		store.isBuffered = true
+	}
+	return BufferedStore{store}, err
+}
+
+// AppendAndCopy adds an entry with the current time, and appends its encoding to copies.
+// source contains no space, and text is valid UTF-8 without a line feed.
+func (s BufferedStore) AppendAndCopy(copies []byte, service naming.ServiceIdentity, revision naming.Revision, source, text string) []byte {
+	start := len(copies)
+	copies = appendEntry(copies, Entry{time.Now(), revision, source, text})
+	s.appendEncoded(service, copies[start:])
+	return copies
+}
+
+// RestoreCopies adds those entries of copies, from AppendAndCopy, that are newer than the last stored one.
+func (s BufferedStore) RestoreCopies(service naming.ServiceIdentity, copies []byte) error {
+	stored, follower, err := s.Read(service)
+	if err != nil {
+		return err
+	}
+	follower.Close()
+	entries := slices.DeleteFunc(appendDecoded(nil, copies), func(entry Entry) bool {
+		return len(stored) > 0 && !entry.Time.After(stored[len(stored)-1].Time)
+	})
+	for _, entry := range entries {
+		s.appendEncoded(service, appendEntry(nil, entry))
+		s.FlushIfLarge(service)
+	}
+	return nil
+}
+
+// FlushIfLarge writes the entries of a service if they fill a third of its buffer. The next Flush reports a failure.
+func (s BufferedStore) FlushIfLarge(service naming.ServiceIdentity) {
+	s.mutex.Lock()
+	isLarge := s.unwritten[service] != nil && len(s.unwritten[service].data) > segmentSize/3
+	s.mutex.Unlock()
+	if isLarge {
+		_ = s.flushService(service)
+	}
+}
+
+// ListPaths returns the files that a service can have.
+func (s BufferedStore) ListPaths(service naming.ServiceIdentity) []string {
+	return []string{s.formatPath(service, currentSuffix), s.formatPath(service, previousSuffix)}
+}
+
+// GetDirectory returns the directory of those files.
+func (s BufferedStore) GetDirectory() string { return s.directory }
