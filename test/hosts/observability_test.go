@@ -14,27 +14,38 @@ import (
 
 func TestLogsLeasesAndUsageNeverWakeAService(t *testing.T) {
 	t.Parallel()
+	harness.SkipInShortTier(t)
 	for name, test := range map[string]observationCase{
-		// A router tries another replica after 100 ms of silence from the home.
-		"clone with replicas": {3, nil, 100 * time.Millisecond},
-		// A host starts a second instance beside a slow restore, but not beside a slow boot.
-		"clone":      {1, nil, 2 * time.Second},
-		"boot":       {1, []string{"--start-mode=boot", "--suspend=never"}, time.Hour},
-		"suspension": {1, []string{"--suspend=always"}, 2 * time.Second},
+		"clone with replicas": {3, []string{"--start-mode=clone"}},
+		"clone":               {1, []string{"--start-mode=clone"}},
+		"boot":                {1, []string{"--start-mode=boot", "--suspend=never"}},
+		"suspension":          {1, []string{"--suspend=always"}},
 	} {
-		t.Run(name, test.checkObservation)
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			harness.WaitUntil(t, "a wake is not hedged", func() (isChecked bool) {
+				hasPassed := t.Run("attempt", func(t *testing.T) { isChecked = test.checkObservation(t) })
+				return isChecked || !hasPassed
+			})
+		})
 	}
 }
 
 type observationCase struct {
 	hostCount int
 	flags     []string
-	// secondStartDelay is the wait after which one request may start a second instance.
-	secondStartDelay time.Duration
 }
 
-func (c observationCase) checkObservation(t *testing.T) {
-	t.Parallel()
+// isWakeHedged reports whether a node had a cause, which no observation has, to start a second instance for one
+// request: the router found the home silent, the home's disk was slow, or the restore was.
+func isWakeHedged(t *testing.T, cluster *harness.Cluster, wakeDuration time.Duration) bool {
+	const slowRestoreTimeout = 2 * time.Second
+	return wakeDuration >= slowRestoreTimeout || sumHostMetric(t, cluster, "cirrus_host_diverted_requests_total") > 0 ||
+		harness.ReadMetric(t, cluster.GetNode("router-0"), "cirrus_router_failovers_total") > 0
+}
+
+// checkObservation requires exactly one restore. It returns false, before it counts them, after a hedged wake.
+func (c observationCase) checkObservation(t *testing.T) (isChecked bool) {
 	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: c.hostCount})
 	cluster.DeployTestApp(t, "web", append(c.flags, "--idle-timeout=10ms", "--env=LOG_REQUESTS=1")...)
 	cluster.DeployTestApp(t, "dormant")
@@ -55,7 +66,9 @@ func (c observationCase) checkObservation(t *testing.T) {
 
 	requestTime := time.Now()
 	socket := openWebSocket(t, cluster, "web")
-	wakeDuration := time.Since(requestTime)
+	if isWakeHedged(t, cluster, time.Since(requestTime)) {
+		return false
+	}
 	readUntil("begin " + t.Name())
 	leases := cluster.RunCommand(t, "leases", "web")
 	require.Contains(t, leases, socket.Header.Get("Cirrus-Instance"))
@@ -64,11 +77,8 @@ func (c observationCase) checkObservation(t *testing.T) {
 	require.NoError(t, socket.CloseNow())
 	cluster.WaitUntilAsleep(t, "web")
 	harness.WaitUntil(t, "every restore has ended", func() bool { return sumHostMetric(t, cluster, "cirrus_host_instances") == 0 })
-	expectedRestoreCount := 1.0
-	if wakeDuration >= c.secondStartDelay || sumHostMetric(t, cluster, "cirrus_host_diverted_requests_total") > 0 {
-		expectedRestoreCount = countRestores()
-		t.Logf("a wake of %v started %v restores", wakeDuration, expectedRestoreCount)
-	}
+	require.Contains(t, cluster.RunCommand(t, "logs", "web", "--requests"), "GET /websocket 101")
+	cluster.RunCommand(t, "metrics", "web")
 	require.Contains(t, cluster.RunCommand(t, "logs", "web"), "end "+t.Name())
 	require.NotContains(t, cluster.RunCommand(t, "leases", "web"), "router-0")
 
@@ -78,11 +88,11 @@ func (c observationCase) checkObservation(t *testing.T) {
 		return response
 	}
 	harness.WaitUntil(t, "usage is reported", func() bool { return getUsage("web").RequestCount == 1 })
-	require.Positive(t, getUsage("web").WakeCount)
-	require.LessOrEqual(t, float64(getUsage("web").WakeCount), expectedRestoreCount) // A canceled restore is no wake.
+	require.EqualValues(t, 1, getUsage("web").WakeCount)
 	require.Positive(t, getUsage("web").InstanceSeconds)
 	require.Zero(t, getUsage("dormant").InstanceSeconds)
-	require.Equal(t, expectedRestoreCount, countRestores())
+	require.EqualValues(t, 1, countRestores())
+	return true
 }
 
 func TestLogsLeasesAndUsageWakeNoOtherReplica(t *testing.T) {
@@ -90,6 +100,8 @@ func TestLogsLeasesAndUsageWakeNoOtherReplica(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1})
 	cluster.DeployTestApp(t, "dormant")
 	cluster.RunCommand(t, "logs", "dormant")
+	cluster.RunCommand(t, "logs", "dormant", "--requests")
+	cluster.RunCommand(t, "metrics", "dormant")
 	cluster.RunCommand(t, "leases", "dormant")
 	usage, err := cluster.API.GetUsage(t.Context(), &cirrusv1.GetUsageRequest{Service: "dormant"})
 	require.NoError(t, err)

@@ -227,6 +227,7 @@ func TestRefusalsAreCountedAfterAnOutageOfEveryHost(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
 	cluster.DeployTestApp(t, "web")
 	cluster.SignalNode("host-0", syscall.SIGSTOP)
+	harness.WaitUntil(t, "the host is silent", func() bool { return len(readMetrics(t, cluster, "web").UnreachableHosts) > 0 })
 	response := cluster.Get(t, "web", "/during-outage")
 	require.Equal(t, http.StatusServiceUnavailable, response.Status)
 	require.Equal(t, http.StatusServiceUnavailable, cluster.Get(t, "unknown", "/").Status)
