@@ -120,7 +120,7 @@ func (b *build) createSnapshot(ctx context.Context) error {
 	app, err := b.bootWithOptionalPreload(ctx)
 	releaseMemory()
 	if err != nil {
-		return err
+		return explainCommandError(err, &b.spec)
 	}
 	isDetached := false
 	defer func() {

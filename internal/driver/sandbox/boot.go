@@ -15,8 +15,14 @@ import (
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
 
-// ErrInvalidCommand means that the app's command could not be executed.
-var ErrInvalidCommand = errors.New("cannot execute the command")
+var (
+	// ErrInvalidCommand means that the app's command could not be executed. The errors below are two of its causes.
+	ErrInvalidCommand = errors.New("cannot execute the command")
+	// ErrCommandNotFound is ENOENT.
+	ErrCommandNotFound = errors.New("it, or an interpreter that it needs, does not exist")
+	// ErrCommandFormat is ENOEXEC.
+	ErrCommandFormat = errors.New("it is neither a linux/amd64 executable nor a script with a #! line")
+)
 
 // Boot executes command. A command name without a slash is looked up in the PATH of environment.
 func (s *Sandbox) Boot(ctx context.Context, command, environment []string) error {
@@ -50,12 +56,11 @@ func (s *Sandbox) Boot(ctx context.Context, command, environment []string) error
 	case !errors.As(err, &failure):
 		return err
 	case errors.Is(err, unix.ENOENT):
-		return fmt.Errorf("%w %q: it, or the interpreter that its first line names, does not exist "+
-			"(a file in the app's directory needs the prefix ./, and a script needs LF line endings)", ErrInvalidCommand, command[0])
+		return fmt.Errorf("%w %q: %w", ErrInvalidCommand, command[0], ErrCommandNotFound)
 	case errors.Is(err, unix.EACCES):
 		return fmt.Errorf("%w %q: it is not an executable file (run chmod +x)", ErrInvalidCommand, command[0])
 	case errors.Is(err, unix.ENOEXEC):
-		return fmt.Errorf("%w %q: it is neither a linux/amd64 executable nor a script with a #! line", ErrInvalidCommand, command[0])
+		return fmt.Errorf("%w %q: %w", ErrInvalidCommand, command[0], ErrCommandFormat)
 	}
 	return fmt.Errorf("%w %q: %w", ErrInvalidCommand, command[0], err)
 }
@@ -66,7 +71,7 @@ func addDropCapabilities(program *syscallvm.Program) {
 
 func addExecute(program *syscallvm.Program, command, environment []string) {
 	arguments, variables := addStringArray(program, command), addStringArray(program, environment)
-	for _, path := range listCandidatePaths(command[0], environment) {
+	for _, path := range ListCandidatePaths(command[0], environment) {
 		next := program.NewLabel()
 		program.JumpIfNotEqual(program.Try("test a path", unix.SYS_ACCESS, path, unix.F_OK), 0, next)
 		program.Call("execve", unix.SYS_EXECVE, path, arguments, variables)
@@ -83,7 +88,8 @@ func addStringArray(program *syscallvm.Program, values []string) syscallvm.Value
 	return program.Words(append(fields, 0)...)
 }
 
-func listCandidatePaths(name string, environment []string) (paths []string) {
+// ListCandidatePaths returns the paths at which Boot looks for the command name, in order.
+func ListCandidatePaths(name string, environment []string) (paths []string) {
 	if strings.Contains(name, "/") {
 		return []string{name}
 	}
