@@ -47,6 +47,27 @@ func TestRequestsWaitForASlowBoot(t *testing.T) {
 	require.Equal(t, Leased, f.takeDecisions()[4].Status)
 }
 
+func TestFurtherBootsStartTogetherUpToDemandAndHalfOfTheCPUs(t *testing.T) {
+	for _, test := range []struct {
+		cpuCount, requestCount int
+		expectedBootCounts     []int
+	}{
+		{cpuCount: 16, requestCount: 300, expectedBootCounts: []int{1, 2, 0}},
+		{cpuCount: 16, requestCount: 5000, expectedBootCounts: []int{1, 8, 9, 18, 14, 0}},
+		{cpuCount: 2, requestCount: 800, expectedBootCounts: []int{1, 1, 2, 4, 0}},
+	} {
+		f := newFixture(t, 5000, 100)
+		f.config.ScaleToMachine(test.cpuCount)
+		f.queueRequests(test.requestCount)
+		f.ReportBoot(f.output.Restores[0].Instance, time.Minute)
+		f.takeDecisions()
+		for _, expectedCount := range test.expectedBootCounts {
+			require.Equal(t, expectedCount, f.finishRestores(failure.None), "%+v", test)
+			require.Len(t, f.takeDecisions(), 100*expectedCount)
+		}
+	}
+}
+
 func TestWaitForABootIsBounded(t *testing.T) {
 	f := newFixture(t, 10, 10)
 	f.queueRequests(5)

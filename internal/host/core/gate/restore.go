@@ -15,6 +15,8 @@ const (
 	maximumBackoff = 5 * time.Second
 	// failureRetention is how long after its back-off a pool remembers failures.
 	failureRetention = 30 * time.Second
+	// cpusPerBoot is the default CPU limit of an instance.
+	cpusPerBoot = 2
 )
 
 // WarmUp starts one instance of each revision that has traffic and no instance.
@@ -185,7 +187,7 @@ func (p *pool) countInstances() (counts instanceCounts) {
 }
 
 // needsRestore reports whether demand calls for a further restore now. The first
-// is single-flight, and afterwards the instances at most double per restore time,
+// is single-flight, and afterwards clones at most double per restore time,
 // so that a burst of short requests drains before it starts instances it does not need.
 func (g *Gate) needsRestore(p *pool, counts instanceCounts) bool {
 	switch {
@@ -199,8 +201,17 @@ func (g *Gate) needsRestore(p *pool, counts instanceCounts) bool {
 	concurrency := p.getConcurrency()
 	requiredCount := (p.openCount + concurrency - 1) / concurrency
 	return p.waiters.length > counts.restoring*concurrency &&
-		counts.restoring < max(1, counts.ready) &&
+		counts.restoring < g.getMaxRestoringCount(p, counts) &&
 		counts.ready+counts.restoring+counts.slow <= requiredCount
+}
+
+// getMaxRestoringCount lets the boots that follow a ready instance start together, because each doubling would
+// take a whole boot. A boot uses up to cpusPerBoot CPUs, and further ones would starve the ready instances.
+func (g *Gate) getMaxRestoringCount(p *pool, counts instanceCounts) int {
+	if p.bootTimeout > 0 && counts.ready > 0 {
+		return max(counts.ready, g.config.CPUCount/cpusPerBoot)
+	}
+	return max(1, counts.ready)
 }
 
 // checkRestoreAllowed returns None, or the reason why pool cannot start a restore.

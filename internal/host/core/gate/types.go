@@ -2,10 +2,11 @@
 // lifecycles, the queues of waiting requests and the idle reaper.
 //
 // A revision has one restore at first, and then at most as many at once as it has
-// ready instances. A slow restore lets one more start beside it. A restore starts
-// only while that keeps the revision within ceil(admitted/instance_concurrency)+1
-// instances. An instance that exits before its first response counts as a failed
-// restore, which is retried once at once and then with back-off.
+// ready instances or, if it boots, as the host has pairs of CPUs. A slow restore
+// lets one more start beside it. A restore starts only while that keeps the revision
+// within ceil(admitted/instance_concurrency)+1 instances. An instance that exits
+// before its first response counts as a failed restore, which
+// is retried once at once and then with back-off.
 //
 // The package has no I/O, goroutine, lock or clock. The caller serializes all
 // calls and passes the time as a duration on one monotonic clock.
