@@ -54,7 +54,8 @@ func TestExamplesStayCorrectUnderLoadOnAnotherHost(t *testing.T) {
 			verifyPlacement()
 
 			// With the default mode, the first request resumes the instance of the deploy.
-			cluster.RunCommand(t, "update", service, "--start-mode=auto")
+			cluster = harness.StartCluster(t, smallestCluster)
+			cluster.RunCommand(t, append([]string{"deploy", service, directory}, example.arguments...)...)
 			suspension := cluster.GetStatus(t, service).GetSuspension()
 			require.True(t, suspension.GetIsSuspended(), suspension.GetReason())
 			verifyCatalogUnderLoad(t, cluster.NewHTTPClient())
