@@ -45,8 +45,6 @@ type bootPlan struct {
 	FootprintBytes int64
 	// IsForkingServer is the result of detectForkingServer.
 	IsForkingServer bool
-	// HasEventLoop is the result of detectEventLoop and mayLimitConnections.
-	HasEventLoop bool
 }
 
 func newBootPlan(spec *driver.BuildSpec) bootPlan {
@@ -58,7 +56,7 @@ func newBootPlan(spec *driver.BuildSpec) bootPlan {
 
 // copyMeasurements sets the fields of target that describe the app's behavior.
 func (p *bootPlan) copyMeasurements(target *manifest) {
-	target.IsForkingServer, target.HasEventLoop = p.IsForkingServer, p.HasEventLoop
+	target.IsForkingServer = p.IsForkingServer
 	target.HasTimerIO, target.IsNeverQuiescent = p.HasTimerIO, p.IsNeverQuiescent
 }
 

@@ -8,8 +8,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strconv"
-	"strings"
 
 	prometheusprocfs "github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -56,16 +54,6 @@ func (p appProcess) isGoProgram() bool {
 	defer executable.Close()
 	firstPage, _ := io.ReadAll(io.LimitReader(executable, 4096)) // a short read lacks the note
 	return bytes.Contains(firstPage, []byte(noteTypeAndName))
-}
-
-func (p appProcess) hasSocket() bool {
-	descriptors, _ := procfs.ListNumbers(p.pid, "fd") // fails if the process has ended
-	return slices.ContainsFunc(descriptors, p.isSocket)
-}
-
-func (p appProcess) isSocket(descriptor int) bool {
-	target, _ := os.Readlink(procfs.FormatPath(p.pid, "fd/"+strconv.Itoa(descriptor))) // fails if it has been closed
-	return strings.HasPrefix(target, "socket:")
 }
 
 // IsBusy implements driver.Inspector.

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"cirrus.example/cirrus/internal/driver"
@@ -38,15 +37,7 @@ func (b *build) prepareApp(ctx context.Context, app *instance) error {
 	if err := b.waitUntilLoaded(ctx, app); err != nil {
 		return err
 	}
-	// The scan can take seconds, so it precedes the last wait for quiescence: a task that starts after that wait is saved in progress.
-	wasEligible, hadNode := app.detectEventLoop()
-	wasEligible = wasEligible && (!hadNode || !mayLimitConnections(ctx, os.DirFS(b.spec.ArtifactDirectory)))
-	if err := b.warmUpUntilQuiescent(ctx, app); err != nil {
-		return err
-	}
-	isEligible, hasNode := app.detectEventLoop() // A warm-up request may start another server.
-	b.plan.HasEventLoop = wasEligible && isEligible && (hadNode || !hasNode)
-	return nil
+	return b.warmUpUntilQuiescent(ctx, app)
 }
 
 func (b *build) warmUpUntilQuiescent(ctx context.Context, app *instance) error {

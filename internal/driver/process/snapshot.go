@@ -34,8 +34,6 @@ type manifest struct {
 	Start driver.StartDecision `json:"start"`
 	// IsForkingServer is the result of detectForkingServer.
 	IsForkingServer bool `json:"is_forking_server,omitempty"`
-	// HasEventLoop is the result of detectEventLoop and mayLimitConnections.
-	HasEventLoop bool `json:"has_event_loop,omitempty"`
 	// IsLayerConfidential means that the boot layer may contain secrets.
 	IsLayerConfidential bool `json:"is_layer_confidential,omitempty"`
 	// ConnectionCount is the number of outbound connections in the image.
