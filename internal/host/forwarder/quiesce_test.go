@@ -49,23 +49,33 @@ func TestQuiesceWaitsForARouterThatPausesAfterItsFirstPong(t *testing.T) {
 	f := newFixture(t, ProtocolHTTP1)
 	f.serveRaw(respondWith(okResponse, false))
 	f.performCall(getHead).requireComplete(t, "ok")
-	paused, resumed := make(chan struct{}), make(chan struct{})
-	var quiesced <-chan struct{}
-	for _, target := range f.server.workers {
-		target.loop.Call(func() {
-			for router := range target.sessions {
-				// The router answers this ping together with the first one of startQuiescing.
-				router.session.Ping(func() {
-					f.routerLoop.Post(func() {
-						close(paused)
-						<-resumed
+	paused, resumed, quiesced := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	// The router's loop is held until both pings are on their way, so it answers them together.
+	f.routerLoop.Call(func() {
+		var target *routerSession
+		for _, worker := range f.server.workers {
+			worker.loop.Call(func() {
+				for target = range worker.sessions {
+					target.session.Ping(func() {
+						f.routerLoop.Post(func() {
+							close(paused)
+							<-resumed
+						})
+						<-paused
 					})
-					<-paused
-				})
-				quiesced = router.startQuiescing()
-			}
-		})
-	}
+				}
+			})
+		}
+		go func() {
+			f.server.Quiesce(t.Context())
+			close(quiesced)
+		}()
+		assert.Eventually(t, func() (hasPinged bool) {
+			target.loop.Call(func() { hasPinged = target.onQuiesced != nil })
+			return hasPinged
+		}, testTimeout, time.Millisecond)
+		target.loop.Call(func() {}) // The iteration that has written the ping has ended.
+	})
 	<-paused
 	assert.Never(t, func() bool { return isSignaled(quiesced) }, 3*quiescePeriod, 10*time.Millisecond)
 	close(resumed)
