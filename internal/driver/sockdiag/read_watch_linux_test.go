@@ -66,7 +66,7 @@ func TestSocketWithAnotherDescriptorIsNotProvenUnread(t *testing.T) {
 }
 
 func openDiagnosticSocket(t *testing.T) int {
-	socket, err := openSocket()
+	socket, err := OpenSocket()
 	require.NoError(t, err)
 	return socket
 }

@@ -51,12 +51,12 @@ func (t proofTrial) proveSecondRequestUnread() (isProven bool, err error) {
 	defer client.Close()
 	defer server.Close()
 	local, peer := client.RemoteAddr().(*net.TCPAddr).AddrPort(), client.LocalAddr().(*net.TCPAddr).AddrPort()
-	querySocket, err := openSocket()
+	querySocket, err := OpenSocket()
 	if err != nil {
 		return false, err
 	}
 	defer unix.Close(querySocket)
-	reportSocket, err := openSocket()
+	reportSocket, err := OpenSocket()
 	if err != nil {
 		return false, err
 	}
@@ -106,7 +106,8 @@ func connectOnLoopback(address string) (client, server *net.TCPConn, err error) 
 	return dialed.(*net.TCPConn), accepted.(*net.TCPConn), nil
 }
 
-func openSocket() (int, error) {
+// OpenSocket returns a diagnostic socket in the network namespace of this process.
+func OpenSocket() (int, error) {
 	socket, err := unix.Socket(unix.AF_NETLINK, SocketType, unix.NETLINK_SOCK_DIAG)
 	return socket, os.NewSyscallError("socket(NETLINK_SOCK_DIAG)", err)
 }

@@ -40,7 +40,7 @@ func (f *fixture) answerBeforeReading(t *testing.T, bodySize int) (net.Conn, *ex
 func TestLeaseLastsUntilTheAppHasReadAnAnsweredUpload(t *testing.T) {
 	for _, hidesSockets := range []bool{false, true} {
 		f := newFixture(t, ProtocolHTTP1)
-		f.instance.hidesSockets.Store(hidesSockets)
+		f.instance.IsHidden.Store(hidesSockets)
 		conn, answered := f.answerBeforeReading(t, 0x4000)
 		require.Never(t, func() bool { return f.leaseCount.Load() == 0 }, 100*time.Millisecond, 10*time.Millisecond)
 		var deadline time.Duration

@@ -21,7 +21,6 @@ import (
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/cluster/pki/pkitest"
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/driver/sockdiag"
 	"cirrus.example/cirrus/internal/host/fakedriver"
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/transport/reactor"
@@ -43,12 +42,11 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // fakeInstance connects to a loopback listener of the test.
 type fakeInstance struct {
+	*fakedriver.LocalSockets
 	listener         net.Listener
 	restored, exited chan struct{}
 	isCrashing       atomic.Bool
-	hidesSockets     atomic.Bool
 	isBusy           atomic.Bool
-	monitor          *sockdiag.Monitor
 	connectCount     atomic.Int32
 }
 
@@ -63,39 +61,6 @@ func (i *fakeInstance) IsBusy() bool { return i.isBusy.Load() }
 
 func (i *fakeInstance) WatchForCrash(netip.AddrPort) driver.CrashWatch {
 	return fakedriver.CrashWatch(i.isCrashing.Load())
-}
-
-func (i *fakeInstance) readSocketState(client netip.AddrPort) (sockdiag.State, error) {
-	if i.hidesSockets.Load() {
-		return sockdiag.State{}, errors.ErrUnsupported
-	}
-	socket, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
-	if err != nil {
-		return sockdiag.State{}, err
-	}
-	defer unix.Close(socket)
-	return sockdiag.ReadState(socket, netip.MustParseAddrPort(i.listener.Addr().String()), client)
-}
-
-func (i *fakeInstance) WatchReads(client netip.AddrPort) (driver.ReadWatch, error) {
-	watch, err := i.monitor.StartWatch(client, func() (sockdiag.State, error) { return i.readSocketState(client) })
-	if err != nil {
-		return nil, err
-	}
-	return watch, nil
-}
-
-func (i *fakeInstance) CountUnsentBytes(client netip.AddrPort) int {
-	state, _ := i.readSocketState(client)
-	return state.UnsentBytes
-}
-
-func (i *fakeInstance) CountUnreadBytes(client netip.AddrPort) (int, error) {
-	state, err := i.readSocketState(client)
-	if errors.Is(err, sockdiag.ErrNotFound) {
-		return 0, nil
-	}
-	return state.UnreadBytes, err
 }
 
 func (i *fakeInstance) Connect() (int, error) {
@@ -176,11 +141,10 @@ func newFixture(t testing.TB, protocol Protocol) *fixture {
 	f.instance = &fakeInstance{listener: listenOnLoopback(t), restored: make(chan struct{}), exited: make(chan struct{})}
 	close(f.instance.restored)
 	f.grant = Decision{Leased: session.Leased{Revision: 1, Instance: "i-1"}, Endpoint: NewEndpoint(f.instance, EndpointConfig{Protocol: protocol}), Deadline: time.Hour}
-	socket, err := unix.Socket(unix.AF_NETLINK, sockdiag.SocketType, unix.NETLINK_SOCK_DIAG)
+	var err error
+	f.instance.LocalSockets, err = fakedriver.NewLocalSockets(f.instance.listener.Addr().(*net.TCPAddr).AddrPort())
 	require.NoError(t, err)
-	f.instance.monitor, err = sockdiag.NewMonitor(socket, uint16(f.instance.listener.Addr().(*net.TCPAddr).Port))
-	require.NoError(t, err)
-	t.Cleanup(f.instance.monitor.Close)
+	t.Cleanup(f.instance.Close)
 
 	issue, listener := pkitest.NewIssuer(t), listenOnLoopback(t)
 	group, err := reactor.NewGroup(2)

@@ -62,7 +62,7 @@ func TestEachRequestGetsANewConnection(t *testing.T) {
 		"pooling proxy":    func(f *fixture, _ *worker) { f.clientConnectionID = 0 },
 		"per-request":      func(f *fixture, _ *worker) { f.grant.Endpoint.config.IsPerRequest = true },
 		"failed self-test": func(_ *fixture, w *worker) { w.hasReadProof = false },
-		"no watch":         func(f *fixture, _ *worker) { f.instance.hidesSockets.Store(true) },
+		"no watch":         func(f *fixture, _ *worker) { f.instance.IsHidden.Store(true) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runForEachProtocol(t, func(t *testing.T, f *fixture) {

@@ -2,7 +2,6 @@ package routertest
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/netip"
 	"sync"
@@ -28,6 +27,7 @@ type DecideFunc func(*ScriptedHost, forwarder.Request, forwarder.Waiter) forward
 
 // ScriptedHost is a forwarder's Admitter, Lease and Instance.
 type ScriptedHost struct {
+	*fakedriver.LocalSockets
 	Record       *clusterv1.NodeRecord
 	CloseServer  func()
 	endpoint     *forwarder.Endpoint
@@ -81,19 +81,8 @@ func (*ScriptedHost) WatchForCrash(netip.AddrPort) driver.CrashWatch {
 	return fakedriver.CrashWatch(false)
 }
 
-// IsBusy implements forwarder.Instance.
-func (*ScriptedHost) IsBusy() bool { return false }
-
-// CountUnsentBytes implements forwarder.Instance.
-func (*ScriptedHost) CountUnsentBytes(netip.AddrPort) int { return 0 }
-
-// WatchReads implements forwarder.Instance.
-func (*ScriptedHost) WatchReads(netip.AddrPort) (driver.ReadWatch, error) {
-	return nil, errors.ErrUnsupported
-}
-
-// CountUnreadBytes implements forwarder.Instance.
-func (*ScriptedHost) CountUnreadBytes(netip.AddrPort) (int, error) { return 0, nil }
+// IsBusy is true, since the app shares its process with the test.
+func (*ScriptedHost) IsBusy() bool { return true }
 
 // Restored returns a closed channel.
 func (h *ScriptedHost) Restored() <-chan struct{} {
@@ -153,10 +142,13 @@ func (h *ScriptedHost) PauseLoop(t *testing.T) (resume func()) {
 func startHost(t testing.TB, identity *pki.Identity, appPort int) *ScriptedHost {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	host := &ScriptedHost{appPort: appPort, Record: &clusterv1.NodeRecord{
+	sockets, err := fakedriver.NewLocalSockets(netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(appPort)))
+	require.NoError(t, err)
+	t.Cleanup(sockets.Close)
+	host := &ScriptedHost{LocalSockets: sockets, appPort: appPort, Record: &clusterv1.NodeRecord{
 		Name: identity.Name, Role: clusterv1.NodeRole_NODE_ROLE_HOST, State: clusterv1.NodeState_NODE_STATE_ACTIVE, SessionAddress: listener.Addr().String(),
 	}}
-	host.endpoint = forwarder.NewEndpoint(host, forwarder.EndpointConfig{IsPerRequest: true})
+	host.endpoint = forwarder.NewEndpoint(host, forwarder.EndpointConfig{})
 	server, err := forwarder.New(forwarder.Config{TLS: identity.ServerTLS(pki.RoleRouter), Hello: session.Hello{Name: identity.Name}, Admitter: host, LoopCount: 1})
 	require.NoError(t, err)
 	go func() { _ = server.Serve(listener) }()
