@@ -41,10 +41,9 @@ type worker struct {
 // New returns a server for connections on loops.
 func New(loops []*reactor.Loop, config Config) *Server {
 	server := &Server{config: config, closer: linger.Closer{
-		SilenceTimeout: lingerTimeout, MaxDuration: maxLingerDuration, OutputTimeout: config.IdleTimeout, IsNearLimit: config.IsNearLimit, OnClosed: config.OnClosed,
+		SilenceTimeout: lingerTimeout, MaxDuration: maxLingerDuration, OutputTimeout: config.IdleTimeout, OnClosed: config.OnClosed,
 		MaxOutputTimeout: config.UnreadResponseTimeout,
 	}}
-	server.closer.IsDraining = server.IsDraining
 	for _, loop := range loops {
 		server.workers = append(server.workers, &worker{Worker: server.AddWorker(loop, config.Dispatchers), server: server})
 	}

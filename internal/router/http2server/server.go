@@ -84,10 +84,9 @@ func (w *worker) resetFramer() {
 // New returns a server for connections on loops.
 func New(loops []*reactor.Loop, config Config) *Server {
 	server := &Server{config: config, backlogs: quota.NewPool(config.MaxBacklogSize), closer: linger.Closer{
-		SilenceTimeout: lingerTimeout, MaxDuration: config.IdleTimeout, OutputTimeout: config.IdleTimeout, IsNearLimit: config.IsNearLimit, OnClosed: config.OnClosed,
+		SilenceTimeout: lingerTimeout, MaxDuration: config.IdleTimeout, OutputTimeout: config.IdleTimeout, OnClosed: config.OnClosed,
 		MaxOutputTimeout: config.UnreadResponseTimeout,
 	}}
-	server.closer.IsDraining = server.IsDraining
 	for _, loop := range loops {
 		added := &worker{Worker: server.AddWorker(loop, config.Dispatchers), server: server}
 		added.resetFramer()

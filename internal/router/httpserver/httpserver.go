@@ -24,8 +24,6 @@ type Config struct {
 	IdleTimeout time.Duration
 	// ChargeConnection counts a connection against the project of service, unless that is at its limit.
 	ChargeConnection func(charge *quota.Charge, service string) bool
-	// IsNearLimit reports whether the router evicts idle connections.
-	IsNearLimit func() bool
 	// OnClosed is called once for each connection, by the server that served it last.
 	OnClosed func()
 	// UnreadResponseTimeout is how long a client may show no progress on a response that has ended.

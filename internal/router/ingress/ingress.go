@@ -106,7 +106,6 @@ func Start(ctx context.Context, config Config, listeners Listeners) (*Ingress, e
 		HeaderTimeout:    config.HeaderTimeout,
 		IdleTimeout:      config.IdleTimeout,
 		ChargeConnection: config.Connections.chargeConnection,
-		IsNearLimit:      config.Connections.needsEviction,
 		OnClosed:         config.Connections.remove,
 
 		UnreadResponseTimeout: cmp.Or(config.UnreadResponseTimeout, defaultUnreadResponseTimeout),

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/net/http2"
 
 	"cirrus.example/cirrus/internal/router/routertest"
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestSlowHTTP2DownloadSurvivesTheCloseAfterGoAway(t *testing.T) {
@@ -59,9 +58,9 @@ func TestDrainWaitsUntilTheClientHasAcknowledgedItsResponse(t *testing.T) {
 	}
 }
 
-func TestUnreadResponseDelaysADrainOnlyForTheIdleTimeout(t *testing.T) {
+func TestUnreadResponseDelaysADrainOnlyForItsTimeout(t *testing.T) {
 	t.Parallel()
-	f := routertest.Start(t, writeUnreadResponse, func(f *routertest.Fixture) { f.Options.IdleTimeout = 3 * time.Second })
+	f := routertest.Start(t, writeUnreadResponse, func(f *routertest.Fixture) { f.Options.UnreadResponseTimeout = 3 * time.Second })
 	client := f.SendRaw(routertest.GetRequest)
 	f.WaitForMetric("responses_total", 1)
 	f.Ingress.Drain()
@@ -91,12 +90,20 @@ func TestUnreadResponsesDoNotFillTheRouter(t *testing.T) {
 	t.Parallel()
 	const maxConnections = 16
 	f := routertest.Start(t, writeUnreadResponse, func(f *routertest.Fixture) { f.MaxClients = maxConnections })
-	for index := range maxConnections {
-		f.SendRaw("GET / HTTP/1.1\r\nHost: app.localhost\r\nConnection: close\r\n\r\n")
+	const request = "GET / HTTP/1.1\r\nHost: app.localhost\r\nConnection: close\r\n\r\n"
+	var clients []*routertest.RawClient
+	for index := range maxConnections - 1 {
+		clients = append(clients, f.SendRaw(request))
 		f.WaitForMetric("responses_total", float64(index+1))
 		f.WaitForMetric("open_requests", 0)
 	}
-	require.Eventually(t, func() bool { return f.ReadMetric("connections") <= maxConnections*7/8 }, routertest.WaitTimeout, 10*time.Millisecond)
+	refused := f.SendRaw(request)
+	require.Equal(t, http.StatusServiceUnavailable, refused.ReadResponse().StatusCode)
+	require.NoError(t, refused.Close())
+	f.WaitForMetric("connections", maxConnections-1)
+	for _, client := range append(clients, f.SendRaw("GET / HTTP/1.1\r\nHost: app.other.localhost\r\n\r\n")) {
+		require.Equal(t, unreadResponseSize, len(client.ReadResponse().Text))
+	}
 }
 
 func TestUnreadClosedWebSocketsDoNotFillTheRouter(t *testing.T) {
@@ -150,25 +157,21 @@ func TestPausedDownloadOutlastsADrainOrAFullRouter(t *testing.T) {
 			f.WaitForMetric("responses_total", 1)
 			if isDraining {
 				f.Ingress.Drain()
-				f.WaitForMetric("connections", 0)
 			} else {
 				hostNames := []string{"app.localhost", "app.other.localhost"} // Each project stays within its share.
 				for index := range maxConnections - 1 {
 					f.SendRaw("GET /open HTTP/1.1\r\nHost: " + hostNames[index%2] + "\r\n\r\n")
 				}
 				f.WaitForMetric("open_requests", maxConnections-1)
-				f.WaitForMetric("connections", maxConnections-1)
 			}
+			time.Sleep(2 * f.Options.IdleTimeout) // The idle timer and linger.Closer.OutputTimeout expire meanwhile.
 
-			// A pipelined request makes the kernel discard the closed socket's output now, instead of after minutes.
+			// A pipelined request would make the kernel discard a closed socket's output now, instead of after minutes.
 			require.NoError(t, client.SetDeadline(time.Now().Add(routertest.WaitTimeout)))
 			_, err := io.WriteString(client, routertest.GetRequest)
 			require.NoError(t, err)
-			var violation error
-			if byteCount, err := io.CopyN(io.Discard, client, unreadResponseSize); err != nil {
-				violation = fmt.Errorf("the response ended after %d bytes: %w", byteCount, err)
-			}
-			knownbug.Expect(t, "a router closes a connection whose client has not received its response", violation)
+			byteCount, err := io.CopyN(io.Discard, client, unreadResponseSize)
+			require.NoError(t, err, "after %d bytes", byteCount)
 		})
 	}
 }

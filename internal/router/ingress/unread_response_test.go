@@ -51,9 +51,9 @@ func TestDelayedResetEndsWhenTheClientCloses(t *testing.T) {
 	f.WaitForMetric("connections", 0)
 }
 
-func TestDelayedResetDelaysADrainOnlyForTheIdleTimeout(t *testing.T) {
+func TestDelayedResetDelaysADrainOnlyForItsTimeout(t *testing.T) {
 	t.Parallel()
-	f, client := sendFailingPipeline(t, "HTTP/1.0", func(f *routertest.Fixture) { f.Options.IdleTimeout = 3 * time.Second })
+	f, client := sendFailingPipeline(t, "HTTP/1.0", func(f *routertest.Fixture) { f.Options.UnreadResponseTimeout = 3 * time.Second })
 	f.Ingress.Drain()
 	f.WaitForMetric("connections", 0)
 	require.NoError(t, client.SetDeadline(time.Now().Add(routertest.WaitTimeout)))

@@ -23,12 +23,9 @@ type Closer struct {
 	// Once the output is in the kernel, input is discarded until it pauses for
 	// SilenceTimeout, and for at most MaxDuration.
 	SilenceTimeout, MaxDuration time.Duration
-	// OutputTimeout bounds the wait for a client that does not read. It is extended to
-	// MaxOutputTimeout while neither IsDraining nor IsNearLimit holds.
+	// A client that does not read is checked every OutputTimeout, and gets MaxOutputTimeout. Its response
+	// is an open stream until then: a drain waits for it, and it counts against its project's connections.
 	OutputTimeout, MaxOutputTimeout time.Duration
-	IsDraining                      func() bool
-	// IsNearLimit ends the wait for an acknowledgement if no input is expected. The kernel goes on sending.
-	IsNearLimit func() bool
 	// OnClosed is called once for each connection.
 	OnClosed func()
 }
@@ -57,7 +54,7 @@ func (c *Closer) AbortAfterOutput(conn *reactor.Conn, projectCharge quota.Charge
 	closing.closeOrWait()
 }
 
-// CloseNow frees the descriptor of an idle conn, and leaves unacknowledged output to the kernel.
+// CloseNow frees the descriptor of an idle conn, whose client has acknowledged its responses.
 func (c *Closer) CloseNow(conn *reactor.Conn) {
 	conn.Close()
 	c.OnClosed()
@@ -115,10 +112,10 @@ func (c *connection) closeOrWait() {
 }
 
 // awaitAcknowledgement delays OnClosed, and so the exit of a draining router, for at most
-// OutputTimeout. The kernel's send queue is lost if the machine stops after that exit.
+// MaxOutputTimeout. The kernel's send queue is lost if the machine stops after that exit.
 func (c *connection) awaitAcknowledgement() {
 	loop := c.conn.Loop()
-	if IsOutputAcknowledged(c.conn) || c.closer.IsNearLimit() || c.sentTime != 0 && loop.Now()-c.sentTime >= c.closer.OutputTimeout && !c.mayExtendTimeout() {
+	if IsOutputAcknowledged(c.conn) || !c.mayExtendTimeout() {
 		c.close()
 		return
 	}
@@ -132,7 +129,7 @@ func (c *connection) awaitAcknowledgement() {
 }
 
 func (c *connection) mayExtendTimeout() bool {
-	return c.conn.Loop().Now()-c.startTime < c.closer.MaxOutputTimeout && !c.closer.IsDraining() && !c.closer.IsNearLimit()
+	return c.conn.Loop().Now()-c.startTime < c.closer.MaxOutputTimeout
 }
 
 func (c *connection) reportSent() {
