@@ -45,7 +45,7 @@ func EvictVerifiedCopy(directory string) error {
 	}
 	for _, host := range cluster.ListNodes(pki.RoleHost) {
 		for _, root := range fusemount.ListRoots(host.PID) {
-			err = errors.Join(err, evictTree(filepath.Join(root, artifactfs.FormatSubdirectoryName(directory))))
+			err = errors.Join(err, evictTree(filepath.Join(root, artifactfs.Tree{Name: directory}.FormatSubdirectoryName())))
 		}
 	}
 	return err

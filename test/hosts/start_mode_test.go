@@ -68,7 +68,7 @@ func TestCommandsNameTheStartModeAndRestart(t *testing.T) {
 	require.Contains(t, cluster.RunCommand(t, "restart", "d"), "restarted d r2 at ")
 	require.NotEqual(t, sharedBootID, cluster.GetAppInfo(t, "d").BootID)
 
-	unsaveable := []string{"--start-mode=auto", "--secret=TOKEN=hunter2", "--", "sh", "-c", "mkfifo $TOKEN; exec ./testapp"}
+	unsaveable := []string{"--start-mode=auto", "--secret=TOKEN=hunter2", "--", "sh", "-c", "truncate -s 1T $TOKEN; exec ./testapp"}
 	var result struct {
 		Mode   string `json:"start_mode"`
 		Reason string `json:"start_mode_reason"`

@@ -31,7 +31,7 @@ func (d *Driver) startFromBootPlan(ctx context.Context, spec driver.RestoreSpec)
 		return nil, fmt.Errorf("%w: %w", driver.ErrRestoreFailed, appFailure.Cause)
 	}
 	if err == nil {
-		booted.sandbox.RaiseListenBacklog(appPort) // All requests that have waited for the boot connect at once.
+		booted.sandbox.RaiseListenBacklog(booted.getPort()) // All requests that have waited for the boot connect at once.
 	}
 	return booted, err
 }
@@ -41,6 +41,7 @@ func (d *Driver) startFromBootPlan(ctx context.Context, spec driver.RestoreSpec)
 // shutdown. spec has no SnapshotPath in the boot from which a build makes the snapshot.
 func (d *Driver) bootInstance(ctx context.Context, plan *bootPlan, spec driver.RestoreSpec, prepare func(context.Context, *instance) error) (*instance, error) {
 	source := &snapshot{secrets: newSecretList(plan.Secrets), manifest: &manifest{AfterRestorePath: plan.AfterRestorePath, UsesH2C: plan.UsesH2C}}
+	source.manifest.Port = plan.Port
 	plan.copyMeasurements(source.manifest)
 	options := restoreOptions{startMethod: sandbox.StartByBoot}
 	if spec.SnapshotPath == "" {
@@ -51,7 +52,7 @@ func (d *Driver) bootInstance(ctx context.Context, plan *bootPlan, spec driver.R
 		return nil, err
 	}
 	booted.startMonitoring()
-	environment := buildEnvironment(plan.Environment, applyDefaultLimits(spec.Limits))
+	environment := buildEnvironment(plan.Environment, booted.getPort(), spec)
 	booted.origin.sources = newSourceBaseline(plan.SourceDirectories)
 	var bootError error
 	go booted.supervise(func() error {

@@ -29,6 +29,7 @@ type bootPlan struct {
 	// These are the fields of driver.BuildSpec.
 	Command, Environment []string
 	Secrets              []string
+	Port                 int
 	ReadinessPath        string
 	AfterRestorePath     string
 	UsesH2C              bool
@@ -49,7 +50,7 @@ type bootPlan struct {
 
 func newBootPlan(spec *driver.BuildSpec) bootPlan {
 	return bootPlan{
-		Command: spec.Command, Environment: spec.Environment, Secrets: spec.Secrets, ReadinessPath: spec.ReadinessPath,
+		Command: spec.Command, Environment: spec.Environment, Secrets: spec.Secrets, Port: spec.Port, ReadinessPath: spec.ReadinessPath,
 		AfterRestorePath: spec.AfterRestorePath, UsesH2C: spec.UsesH2C, BootTimeout: cmp.Or(spec.BootTimeout, defaultBootTimeout),
 	}
 }

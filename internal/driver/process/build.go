@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/url"
 	"slices"
 	"strings"
@@ -19,7 +20,6 @@ import (
 	"cirrus.example/cirrus/internal/driver/procstat"
 	"cirrus.example/cirrus/internal/driver/reseed"
 	"cirrus.example/cirrus/internal/driver/sandbox"
-	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
 	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 )
@@ -81,6 +81,9 @@ func (d *Driver) BuildSnapshot(ctx context.Context, spec driver.BuildSpec) error
 func validateSpec(spec *driver.BuildSpec) error {
 	if len(spec.Command) == 0 || spec.Command[0] == "" {
 		return errors.New("the command is empty")
+	}
+	if spec.Port < 0 || spec.Port > math.MaxUint16 {
+		return fmt.Errorf("port %d is not between 1 and %d", spec.Port, math.MaxUint16)
 	}
 	if strings.ContainsRune(strings.Join(slices.Concat(spec.Command, spec.Environment), ""), 0) {
 		return errors.New("the command or environment contains a NUL byte")
@@ -196,22 +199,22 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, suspen
 	}
 	defer upper.Close()
 	manifest := &manifest{Version: sandboxVersion, UsesH2C: b.spec.UsesH2C, FootprintBytes: b.plan.FootprintBytes}
+	manifest.Port, manifest.HasOwnRoot = b.spec.Port, b.spec.Image != nil
 	b.plan.copyMeasurements(manifest)
 	var sources sourceVersions
-	return checkpoint.Save(ctx, checkpoint.Options{
-		InitPID:            initPID,
-		Port:               appPort,
-		Path:               b.checkpointPath,
-		Key:                b.spec.EncryptionKey,
-		Descriptors:        b.driver.descriptors,
-		Project:            b.spec.Project,
-		ScratchDirectories: []string{rootfs.ScratchDirectory},
-		ResetsConnections:  b.spec.StartMode == driver.StartClone,
-		PauseGuard:         box.PauseGuard,
-		IsGuardBusy:        box.IsGuardBusy,
-		BeforeParentsRun:   box.RenewHeartbeatFiles,
-		Suspension:         suspension,
-		LeavesRunning:      true,
+	return box.SaveCheckpoint(ctx, checkpoint.Options{
+		InitPID:           initPID,
+		Port:              manifest.getPort(),
+		Path:              b.checkpointPath,
+		Key:               b.spec.EncryptionKey,
+		Descriptors:       b.driver.descriptors,
+		Project:           b.spec.Project,
+		ResetsConnections: b.spec.StartMode == driver.StartClone,
+		PauseGuard:        box.PauseGuard,
+		IsGuardBusy:       box.IsGuardBusy,
+		BeforeParentsRun:  box.RenewHeartbeatFiles,
+		Suspension:        suspension,
+		LeavesRunning:     true,
 		WhileStopped: func(processes []checkpoint.StoppedProcess) ([]image.Patch, error) {
 			manifest.ConnectionCount = len(box.ReadEgressActivity().Destinations)
 			manifest.PIDs = nil // of an attempt that a TransientError ended
@@ -219,20 +222,20 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, suspen
 				manifest.PIDs = append(manifest.PIDs, process.PID)
 			}
 			b.cloneHazard = findOpenConnection(box)
-			if sources, err = b.driver.findSystemSources(ctx, processes); err != nil {
+			if sources, err = b.findSystemSources(ctx, processes); err != nil {
 				return nil, err
 			}
 			b.plan.SourceDirectories = sources.listDirectories()
 			return findPatches(ctx, processes)
 		},
 		WriteAttachment: func(output io.Writer) error {
-			manifest.IsLayerConfidential = !hasOnlyBytecode(upper.FS(), b.spec.ArtifactDirectory)
+			manifest.IsLayerConfidential = !hasOnlyBytecode(upper.FS(), b.spec.ArtifactDirectory) || manifest.HasOwnRoot
 			if b.spec.StartMode == driver.StartClone { // Any other image stands for a suspended instance.
 				manifest.Start, manifest.AfterRestorePath = b.describeCloneDecision(), b.spec.AfterRestorePath
 			}
 			return writeAttachment(output, storedManifest{
 				manifest: *manifest, Secrets: []byte(newSecretList(b.spec.Secrets)), Hostname: box.Hostnames().AtBoot, SystemSources: sources,
-			}, upper)
+			}, upper, box.IDs())
 		},
 	})
 }

@@ -41,7 +41,7 @@ func TestBuildStopsConnectedInstancesGracefullyAndSendsThemNoProbe(t *testing.T)
 		"connection and readiness": {option: "connected", spec: driver.BuildSpec{StartMode: driver.StartAuto, ReadinessPath: "/"}},
 		"requested boot":           {option: "connected", spec: driver.BuildSpec{StartMode: driver.StartBoot}},
 		"failed checkpoint":        {option: "unsupported", spec: driver.BuildSpec{StartMode: driver.StartAuto}},
-		"failed clone checkpoint":  {option: "unsupported", expectedError: `"queue"`},
+		"failed clone checkpoint":  {option: "unsupported", expectedError: "an open terminal"},
 		"failed boot":              {option: "never-ready", spec: driver.BuildSpec{BootTimeout: 10 * time.Second}, expectedError: "did not listen"},
 		"failed hook":              {spec: driver.BuildSpec{StartMode: driver.StartAuto, AfterRestorePath: "/hook"}, expectedError: "after-restore hook"},
 		"failed hook of a clone":   {spec: driver.BuildSpec{AfterRestorePath: "/hook"}, expectedError: "after-restore hook"},

@@ -22,19 +22,19 @@ func TestBuildFailuresNameTheCause(t *testing.T) {
 		spec                          driver.BuildSpec
 		expectedCause, expectedOutput string
 	}{
-		"empty command":   {driver.BuildSpec{Command: []string{}}, "command is empty", ""},
-		"missing command": {driver.BuildSpec{Command: []string{"probe"}}, "needs the prefix ./", ""},
-		"not executable":  {driver.BuildSpec{Command: []string{"./data/file"}}, "chmod +x", ""},
-		"NUL byte":        {driver.BuildSpec{Environment: []string{"KEY=a\x00b"}}, "NUL byte", ""},
-		"relative path":   {driver.BuildSpec{ReadinessPath: "healthz"}, `"healthz"`, ""},
-		"early exit":      {driver.BuildSpec{Command: runShell("echo bad setting >&2; exit 3")}, "status 3 before it was ready", "bad setting"},
-		"signal":          {driver.BuildSpec{Command: runShell("kill -SEGV $$")}, "SIGSEGV", ""},
-		"never listens":   {driver.BuildSpec{Command: runShell("sleep 600"), BootTimeout: 200 * time.Millisecond}, "did not listen on $PORT", ""},
-		"never ready":     {driver.BuildSpec{ReadinessPath: "/missing", BootTimeout: 3 * time.Second}, "GET /missing: status 404", "booted"},
-		"failed warm-up":  {driver.BuildSpec{WarmupPaths: []string{"/missing"}}, "warm-up request: GET /missing", "booted"},
-		"failed hook":     {driver.BuildSpec{AfterRestorePath: "/missing"}, "after-restore hook: POST /missing", "booted"},
-		"FIFO":            {driver.BuildSpec{Command: runShell("mkfifo queue; exec ./probe"), StartMode: driver.StartClone}, `"queue"`, ""},
-		"sparse file":     {driver.BuildSpec{Command: runShell("truncate -s 1T sparse; exec ./probe"), StartMode: driver.StartClone}, "written during boot exceed", ""},
+		"empty command":     {driver.BuildSpec{Command: []string{}}, "command is empty", ""},
+		"missing command":   {driver.BuildSpec{Command: []string{"probe"}}, "needs the prefix ./", ""},
+		"not executable":    {driver.BuildSpec{Command: []string{"./data/file"}}, "chmod +x", ""},
+		"NUL byte":          {driver.BuildSpec{Environment: []string{"KEY=a\x00b"}}, "NUL byte", ""},
+		"relative path":     {driver.BuildSpec{ReadinessPath: "healthz"}, `"healthz"`, ""},
+		"early exit":        {driver.BuildSpec{Command: runShell("echo bad setting >&2; exit 3")}, "status 3 before it was ready", "bad setting"},
+		"signal":            {driver.BuildSpec{Command: runShell("kill -SEGV $$")}, "SIGSEGV", ""},
+		"never listens":     {driver.BuildSpec{Command: runShell("sleep 600"), BootTimeout: 200 * time.Millisecond}, "did not listen on $PORT", ""},
+		"never ready":       {driver.BuildSpec{ReadinessPath: "/missing", BootTimeout: 3 * time.Second}, "GET /missing: status 404", "booted"},
+		"failed warm-up":    {driver.BuildSpec{WarmupPaths: []string{"/missing"}}, "warm-up request: GET /missing", "booted"},
+		"failed hook":       {driver.BuildSpec{AfterRestorePath: "/missing"}, "after-restore hook: POST /missing", "booted"},
+		"deleted directory": {driver.BuildSpec{Command: runShell("mkdir queue; exec 9< queue; rmdir queue; exec ./probe"), StartMode: driver.StartClone}, `"/app/queue"`, ""},
+		"sparse file":       {driver.BuildSpec{Command: runShell("truncate -s 1T sparse; exec ./probe"), StartMode: driver.StartClone}, "written during boot exceed", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

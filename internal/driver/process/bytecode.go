@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"regexp"
+	"syscall"
 )
 
 // bytecodePath matches a file of Python's bytecode cache, and captures the directory and module name of its source.
@@ -26,11 +27,21 @@ func hasOnlyBytecode(upper fs.FS, artifactDirectory string) bool {
 		case err != nil, entry.IsDir() && entry.Name() == "__pycache__":
 		case entry.IsDir():
 			_, err = artifact.Lstat(name)
-		case entry.Type().IsRegular() && match != nil:
+		case entry.Type().IsRegular() && match != nil && !hasSeveralLinks(entry):
 			_, err = artifact.Lstat(path.Join(match[1], match[2]+".py"))
 		default:
 			err = fs.ErrInvalid
 		}
 		return err
 	}) == nil
+}
+
+// hasSeveralLinks excludes a file of a lower layer, in which a write would change only one of its names.
+func hasSeveralLinks(entry fs.DirEntry) bool {
+	info, err := entry.Info()
+	if err != nil {
+		return true
+	}
+	status, hasStatus := info.Sys().(*syscall.Stat_t)
+	return hasStatus && status.Nlink > 1
 }

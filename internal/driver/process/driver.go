@@ -27,6 +27,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/sandbox"
 	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
 	"cirrus.example/cirrus/internal/driver/sandbox/egress"
+	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
 	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/model/imagefs"
@@ -129,7 +130,7 @@ func (d *Driver) initialize(config Config) error {
 		return err
 	}
 	if !d.poolConfig.IsPrivileged {
-		d.addGap("a separate user ID for each instance", "the host does not run as root", "run it as root")
+		d.addGap("a separate user ID for each instance, and the users of an image", "the host does not run as root", "run it as root")
 	}
 	var err error
 	if d.processMonitor, err = crashwatch.StartMonitor(); err != nil {
@@ -174,6 +175,7 @@ func (d *Driver) prepareStateDirectory(config Config) error {
 		DefaultLimits:  cgroup.Limits(defaultLimits),
 		SurplusTimeout: surplusTimeout,
 		ArtifactReader: config.ArtifactReader,
+		ImageReader:    config.ImageReader,
 		CanGrowReserve: d.capacity.hasRoomForReserve,
 		Logger:         cmp.Or(config.Logger, slog.Default()),
 	}
@@ -193,14 +195,14 @@ func (d *Driver) prepareStateDirectory(config Config) error {
 		Policy:              config.EgressPolicy,
 		SocketMemory:        cmp.Or(config.SocketMemory, quota.NewPool(quota.Unlimited)),
 		Descriptors:         d.descriptors,
-		SandboxResolverPath: filepath.Join(d.poolConfig.RootDirectory, resolverPath),
+		SandboxResolverPath: filepath.Join(d.poolConfig.RootDirectory, rootfs.ResolverPath),
 		ResolverPath:        cmp.Or(config.ResolverPath, resolverPath),
 		MaxConnections:      d.poolConfig.DescriptorLimit / 16,
 	})
 	if err != nil {
 		return err
 	}
-	files := map[string][]byte{resolverPath: d.poolConfig.Proxy.FormatResolverFile(), javaAgentPath: javaAgent}
+	files := map[string][]byte{rootfs.ResolverPath: d.poolConfig.Proxy.FormatResolverFile(), javaAgentPath: javaAgent}
 	files[sandbox.ReplacedFilesDirectory+"/.empty"] = nil
 	addNodeFiles(files)
 	if err := sandbox.BuildRoot(&d.poolConfig, files); err != nil {
@@ -224,7 +226,11 @@ func (d *Driver) CompatibilityClass() string { return GetCompatibilityClass() }
 
 // GetCompatibilityClass returns the class of every Driver of this build on this machine.
 func GetCompatibilityClass() string {
-	return fmt.Sprintf("%s-s%d", image.LocalClass(), sandboxVersion)
+	class := fmt.Sprintf("%s-s%d", image.LocalClass(), sandboxVersion)
+	if !sandbox.IsPrivileged() { // An image has other users there.
+		class += "-unprivileged"
+	}
+	return class
 }
 
 // ListIsolationGaps implements driver.Driver.

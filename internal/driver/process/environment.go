@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
 	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
 )
@@ -15,7 +16,7 @@ import (
 const defaultPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 
 // buildEnvironment returns an app's environment. Nothing comes from the host's.
-func buildEnvironment(userVariables []string, limits cgroup.Limits) []string {
+func buildEnvironment(userVariables []string, port int, spec driver.RestoreSpec) []string {
 	environment := map[string]string{
 		"PATH":             defaultPath,
 		"HOME":             rootfs.ScratchDirectory,
@@ -24,13 +25,17 @@ func buildEnvironment(userVariables []string, limits cgroup.Limits) []string {
 		// The check for a new version would leave npm with an open connection, whose close stops a suspended instance.
 		"NPM_CONFIG_UPDATE_NOTIFIER": "false",
 	}
+	if spec.Image != nil {
+		environment["HOME"] = spec.Image.Home
+		delete(environment, "LANG") // The image may lack that locale.
+	}
 	for _, variable := range userVariables {
 		key, value, _ := strings.Cut(variable, "=")
 		environment[key] = value
 	}
-	environment["PORT"] = strconv.Itoa(appPort)
-	setRuntimeSizes(environment, limits)
-	disableMemoryReducer(environment)
+	environment["PORT"] = strconv.Itoa(port)
+	setRuntimeSizes(environment, applyDefaultLimits(spec.Limits))
+	disableMemoryReducer(environment, spec.Image == nil)
 	var variables []string
 	for key, value := range environment {
 		variables = append(variables, key+"="+value)

@@ -74,6 +74,8 @@ func (d *Driver) createInstance(ctx context.Context, source *snapshot, spec driv
 	}, nil
 }
 
+func (i *instance) getPort() int { return i.snapshot.manifest.getPort() }
+
 // startMonitoring must directly precede the start of the app.
 func (i *instance) startMonitoring() {
 	reportCreated(i.sandbox, i.origin.spec, i.restored)

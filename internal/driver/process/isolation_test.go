@@ -37,15 +37,16 @@ func TestInstanceIsConfined(t *testing.T) {
 		"cat /proc/[0-9]*/environ 2> /dev/null | grep -c HOST_ONLY_VARIABLE; true": "^0$",
 		"ls " + stateDirectory:                                                     "No such file",
 		"cut -d' ' -f41 /proc/[0-9]*/task/*/stat 2> /dev/null | sort -u":           "^3$", // SCHED_BATCH
-		"ls /etc/shadow": "No such file",
-		"find /tmp/ /dev/shm/ /app -name neighbor":            "^$",
-		"head -qc 1 /dev/zero /dev/urandom /dev/null | wc -c": "^2$",
-		"chmod 600 /dev/null":                                 "Read-only file system",
-		"touch /usr/file":                                     "Read-only file system",
-		"touch /etc/file":                                     "Read-only file system",
-		"head -c 300M /dev/zero > /tmp/file; rm /tmp/file":    "No space left",
-		"head -c 300M /dev/zero > /app/file; rm /app/file":    "No space left",
-		"echo reopened > /proc/$PPID/fd/1 && echo done":       "^done$",
+		"wc -c < /proc/locks":                                                      "^0$",
+		"ls /etc/shadow":                                                           "No such file",
+		"find /tmp/ /dev/shm/ /app -name neighbor":                                 "^$",
+		"head -qc 1 /dev/zero /dev/urandom /dev/null | wc -c":                      "^2$",
+		"chmod 600 /dev/null":                                                      "Read-only file system",
+		"touch /usr/file":                                                          "Read-only file system",
+		"touch /etc/file":                                                          "Read-only file system",
+		"head -c 300M /dev/zero > /tmp/file; rm /tmp/file":                         "No space left",
+		"head -c 300M /dev/zero > /app/file; rm /app/file":                         "No space left",
+		"echo reopened > /proc/$PPID/fd/1 && echo done":                            "^done$",
 	} {
 		assert.Regexp(t, expected, callApp(t, restored, "/shell", script), script)
 	}

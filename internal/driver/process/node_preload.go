@@ -34,13 +34,14 @@ func addNodeFiles(files map[string][]byte) {
 	}
 }
 
-func disableMemoryReducer(environment map[string]string) {
+// disableMemoryReducer omits the wrapper for an image, whose env may lack the option -S.
+func disableMemoryReducer(environment map[string]string, usesHostFiles bool) {
 	if environment[nodePreloadVariable] == "false" {
 		return
 	}
 	prependOption(environment, "NODE_OPTIONS", "--require="+nodePreloadPath)
 	for _, directory := range nodeInstallDirectories {
-		if _, err := os.Stat(directory + "/node"); err == nil && environment["PATH"] == defaultPath {
+		if _, err := os.Stat(directory + "/node"); err == nil && usesHostFiles && environment["PATH"] == defaultPath {
 			environment["PATH"] = nodeDirectory + directory + ":" + defaultPath
 		}
 	}

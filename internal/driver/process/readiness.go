@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	appPort            = 8080
+	defaultPort        = 8080
 	defaultBootTimeout = time.Minute
 	acceptTimeout      = 10 * time.Second
 	maxPollInterval    = 50 * time.Millisecond
@@ -23,10 +23,7 @@ const (
 	defaultProbePath = "/"
 )
 
-var loopbackAddresses = []netip.AddrPort{
-	netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), appPort),
-	netip.AddrPortFrom(netip.IPv6Loopback(), appPort),
-}
+var loopbackAddresses = []netip.Addr{netip.AddrFrom4([4]byte{127, 0, 0, 1}), netip.IPv6Loopback()}
 
 var errBootTimeout = errors.New("no response within the boot timeout")
 
@@ -42,7 +39,8 @@ func (p *bootPlan) waitUntilReady(ctx context.Context, app *instance) error {
 		if !gate.allowsProbe() {
 			return false
 		}
-		for _, app.address = range loopbackAddresses {
+		for _, address := range loopbackAddresses {
+			app.address = netip.AddrPortFrom(address, uint16(app.getPort()))
 			if isListening, isAccepted = app.probeUntilAccepted(ctx, min(acceptTimeout, p.BootTimeout/2)); isListening {
 				return true
 			}
@@ -50,7 +48,7 @@ func (p *bootPlan) waitUntilReady(ctx context.Context, app *instance) error {
 		return false
 	})
 	if !isListening {
-		return fmt.Errorf("the app did not listen on $PORT (%d) within %s", appPort, p.BootTimeout)
+		return fmt.Errorf("the app did not listen on $PORT (%d) within %s", app.getPort(), p.BootTimeout)
 	}
 	if !isAccepted {
 		if err := p.waitUntilAccepting(ctx, app); err != nil {
@@ -98,7 +96,7 @@ func (p *bootPlan) waitUntilAccepting(ctx context.Context, app *instance) error 
 		return err == nil && counts.ListenerCount > 0 && counts.QueuedCount == 0
 	})
 	if !isAccepting {
-		return fmt.Errorf("the app opened $PORT (%d), but was not accepting connections after %s", appPort, p.BootTimeout)
+		return fmt.Errorf("the app opened $PORT (%d), but was not accepting connections after %s", app.getPort(), p.BootTimeout)
 	}
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 
 // buildSandboxSpec describes the sandbox of any instance, whether it boots, clones or resumes.
 func buildSandboxSpec(source *snapshot, spec driver.RestoreSpec, options restoreOptions, log *instanceLog) sandbox.Spec {
-	root := sandbox.Root{ArtifactDirectory: spec.ArtifactDirectory, ReplacedFiles: options.replacedFiles}
+	root := sandbox.Root{Image: spec.Image, ArtifactDirectory: spec.ArtifactDirectory, ReplacedFiles: options.replacedFiles}
 	if source.layer != nil {
 		root.ExtraLayer = source.layer.formatPath()
 	}

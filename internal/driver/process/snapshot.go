@@ -4,6 +4,7 @@ package process
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/linux/userns"
 	"cirrus.example/cirrus/internal/driver/sandbox"
 	"cirrus.example/cirrus/internal/driver/sandbox/layer"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
@@ -29,6 +31,10 @@ type manifest struct {
 	Version          int    `json:"version"`
 	AfterRestorePath string `json:"after_restore_path,omitempty"`
 	UsesH2C          bool   `json:"uses_h2c,omitempty"`
+	// Port is as in driver.BuildSpec.
+	Port int `json:"port,omitempty"`
+	// HasOwnRoot means that the app runs in an image, and uses no file of the host.
+	HasOwnRoot bool `json:"has_own_root,omitempty"`
 	// PIDs are the app's processes, as numbered inside the sandbox.
 	PIDs  []int                `json:"pids"`
 	Start driver.StartDecision `json:"start"`
@@ -46,6 +52,8 @@ type manifest struct {
 	FootprintBytes int64 `json:"footprint_bytes,omitempty"`
 }
 
+func (m *manifest) getPort() int { return cmp.Or(m.Port, defaultPort) }
+
 // storedManifest adds what snapshots cannot share.
 type storedManifest struct {
 	manifest
@@ -62,11 +70,11 @@ func newSecretList(secrets []string) secretList {
 	return secretList(strings.Join(append(slices.Clip(secrets), ""), "\x00"))
 }
 
-func writeAttachment(output io.Writer, stored storedManifest, upper *os.Root) error {
+func writeAttachment(output io.Writer, stored storedManifest, upper *os.Root, ids userns.Range) error {
 	if err := json.NewEncoder(output).Encode(stored); err != nil {
 		return err
 	}
-	return layer.Archive(output, upper, sandbox.ScratchBytes)
+	return layer.Archive(output, upper, sandbox.ScratchBytes, ids)
 }
 
 // snapshot implements driver.Snapshot.

@@ -146,7 +146,7 @@ func TestStartModeGivesCorrectAnswersOnEveryWake(t *testing.T) {
 
 func TestAppWhoseStateCannotBeSavedBoots(t *testing.T) {
 	d := startDriver(t, Config{})
-	for script, expectedReason := range map[string]string{"mkfifo queue": `"queue"`, "truncate -s 1T sparse": "written during boot exceed"} {
+	for script, expectedReason := range map[string]string{"mkdir queue; exec 9< queue; rmdir queue": `"/app/queue"`, "truncate -s 1T sparse": "written during boot exceed"} {
 		spec := buildSnapshot(t, d, driver.BuildSpec{
 			Command: []string{"sh", "-c", script + "; exec ./probe"}, AfterRestorePath: "/hook", StartMode: driver.StartAuto,
 			OfferInstance: func(driver.Suspender, driver.RestoreSpec) {

@@ -13,7 +13,6 @@ import (
 
 	"cirrus.example/cirrus/internal/driver/sandbox"
 	"cirrus.example/cirrus/internal/driver/sandbox/layer"
-	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
 )
 
 // maxSuspendedLayerBytes bounds the archive that each resume extracts.
@@ -31,7 +30,8 @@ func (s *suspension) saveLayer(output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if len(changes) > 0 && hasOnlyBytecode(upper.FS(), s.instance.origin.spec.ArtifactDirectory) {
+	// A layer on the host's disk has one owner, so an image has none.
+	if spec := &s.instance.origin.spec; len(changes) > 0 && spec.Image == nil && hasOnlyBytecode(upper.FS(), spec.ArtifactDirectory) {
 		var archive bytes.Buffer
 		if err := s.archiveLayers(&archive, upper); err != nil {
 			return err
@@ -46,13 +46,14 @@ func (s *suspension) saveLayer(output io.Writer) error {
 	if err := s.retainLayer(s.instance.snapshot.layer); err != nil {
 		return err
 	}
-	return layer.Archive(&archiveWriter{output: output, checkAbort: s.checkAbort}, upper, sandbox.ScratchBytes)
+	return layer.Archive(&archiveWriter{output: output, checkAbort: s.checkAbort}, upper, sandbox.ScratchBytes, s.instance.sandbox.IDs())
 }
 
 // isArchivedDirectory reports whether the resume extracts sandboxPath into its upper directory. It follows saveLayer.
 func (s *suspension) isArchivedDirectory(sandboxPath string) bool {
-	name, isInApp := strings.CutPrefix(sandboxPath, rootfs.AppDirectory+"/")
-	if !isInApp || !s.result.snapshot.hasUpperArchive {
+	overlayPath, _ := s.instance.sandbox.GetWritableDirectories()
+	name, isInOverlay := strings.CutPrefix(sandboxPath, strings.TrimSuffix(overlayPath, "/")+"/")
+	if !isInOverlay || !s.result.snapshot.hasUpperArchive {
 		return false
 	}
 	upper, err := s.instance.sandbox.OpenUpperDirectory()
@@ -81,11 +82,11 @@ func (s *suspension) archiveLayers(output io.Writer, upper *os.Root) error {
 			return err
 		}
 		defer root.Close()
-		if err := layer.Archive(archive, root, sandbox.ScratchBytes); err != nil {
+		if err := layer.Archive(archive, root, sandbox.ScratchBytes, 0); err != nil {
 			return err
 		}
 	}
-	return layer.Archive(archive, upper, sandbox.ScratchBytes)
+	return layer.Archive(archive, upper, sandbox.ScratchBytes, 0)
 }
 
 // archiveWriter bounds the size of concatenated layer archives, and the time until an abort.
@@ -98,7 +99,7 @@ type archiveWriter struct {
 func (w *archiveWriter) Write(data []byte) (int, error) {
 	w.size += len(data)
 	if w.size > maxSuspendedLayerBytes {
-		return 0, fmt.Errorf("the app has written more than %d bytes to its directory", maxSuspendedLayerBytes)
+		return 0, fmt.Errorf("the app has written more than %d bytes to its directory or image", maxSuspendedLayerBytes)
 	}
 	if err := w.checkAbort(); err != nil {
 		return 0, err

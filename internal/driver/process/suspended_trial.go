@@ -21,7 +21,7 @@ const (
 // a timer. The copy gets no request, and its output, files and outbound data are discarded. takeKey cancels the trial.
 func (s *suspendedInstance) scheduleSleepTrial(origin driver.RestoreSpec, idleDuration time.Duration, onHazard func(error)) {
 	spec := driver.RestoreSpec{
-		Project: origin.Project, ArtifactDirectory: origin.ArtifactDirectory, Limits: origin.Limits,
+		Project: origin.Project, ArtifactDirectory: origin.ArtifactDirectory, Image: origin.Image, Limits: origin.Limits,
 		SnapshotPath: s.images.latest.path, EncryptionKey: s.key, Log: func([]byte) {},
 	}
 	sleeping, cancel := context.WithCancel(context.Background())

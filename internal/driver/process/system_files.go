@@ -26,7 +26,7 @@ type systemScanner struct {
 // IsOutdated implements driver.Driver.
 func (d *Driver) IsOutdated(opened driver.Snapshot) bool {
 	source, isOwn := opened.(*snapshot)
-	if !isOwn || source.metadata == nil {
+	if !isOwn || source.metadata == nil || source.manifest.HasOwnRoot {
 		return false
 	}
 	// The root directory has the copies from /etc that were made at the host's start.

@@ -40,7 +40,11 @@ func readSourceVersion(path string) (version [2]int64) {
 }
 
 // findSystemSources returns the host's source files that processes have loaded.
-func (d *Driver) findSystemSources(ctx context.Context, processes []checkpoint.StoppedProcess) (sourceVersions, error) {
+func (b *build) findSystemSources(ctx context.Context, processes []checkpoint.StoppedProcess) (sourceVersions, error) {
+	if b.spec.Image != nil {
+		return nil, nil
+	}
+	d := b.driver
 	var prefixes [][]byte
 	for _, directory := range d.poolConfig.BindPaths {
 		prefixes = append(prefixes, []byte(directory+"/"))

@@ -155,7 +155,7 @@ func describeTrialExit(trial *instance) error {
 func (b *build) newTrialSpec(snapshotPath string) driver.RestoreSpec {
 	return driver.RestoreSpec{
 		Project: b.spec.Project, SnapshotPath: snapshotPath, EncryptionKey: b.spec.EncryptionKey,
-		ArtifactDirectory: b.spec.ArtifactDirectory, Limits: b.spec.Limits, Log: b.output.writeChunk, IsBackground: true,
+		ArtifactDirectory: b.spec.ArtifactDirectory, Image: b.spec.Image, Limits: b.spec.Limits, Log: b.output.writeChunk, IsBackground: true,
 		ShutdownTimeout: b.spec.ShutdownTimeout,
 	}
 }

@@ -63,6 +63,9 @@ func (d *Driver) finishWake(woken *instance, releaseMemory func()) {
 }
 
 func (d *Driver) addResidentPages(woken *instance) {
+	if woken.origin.spec.Image != nil { // Its paths are not the host's.
+		return
+	}
 	visitedCount := 0
 	visitProcesses(woken.sandbox, func(process appProcess) bool {
 		d.residency.AddProcess(process.pid, d.isSystemFile)

@@ -86,7 +86,7 @@ func (i *instance) trackCrashes(monitor *crashwatch.Monitor) {
 		monitor = nil // The sandbox has ended, so the start fails.
 	}
 	i.sockets = i.sandbox.NewSocketInspector()
-	i.crashes = crashwatch.NewTracker(monitor, crashwatch.App{InitPID: initPID, Port: appPort, ReadSocketState: i.readSocketState})
+	i.crashes = crashwatch.NewTracker(monitor, crashwatch.App{InitPID: initPID, Port: i.getPort(), ReadSocketState: i.readSocketState})
 	i.sandbox.SetFailureObserver(i.crashes.RecordFailure)
 }
 
@@ -125,7 +125,7 @@ func (i *instance) waitForHolder(clientPort int, deadline time.Time, isAppSettle
 	for interval := minForkPollInterval; ; interval += interval / 2 {
 		isLast := !time.Now().Before(deadline) || isClosed(i.exited)
 		holder := i.findHolder(clientPort)
-		if isLast || holder != nil && holder.sleepsWithConnection(clientPort) {
+		if isLast || holder != nil && holder.sleepsWithConnection(i.getPort(), clientPort) {
 			return holder
 		}
 		isSettled := holder == nil && isAppSettled()
@@ -160,7 +160,7 @@ func isClosed(signal <-chan struct{}) bool {
 func (i *instance) findHolder(clientPort int) (holder *appProcess) {
 	searchedCount := 0
 	visitProcesses(i.sandbox, func(process appProcess) bool {
-		if crashwatch.HoldsConnection(process.pid, appPort, clientPort) {
+		if crashwatch.HoldsConnection(process.pid, i.getPort(), clientPort) {
 			holder = &process
 		}
 		searchedCount++
@@ -171,11 +171,11 @@ func (i *instance) findHolder(clientPort int) (holder *appProcess) {
 
 // sleepsWithConnection follows holdsConnection, and repeats it because a
 // parent sleeps both before it accepts a connection and after it closes it.
-func (p appProcess) sleepsWithConnection(clientPort int) bool {
+func (p appProcess) sleepsWithConnection(port, clientPort int) bool {
 	if stat, err := procfs.ReadStat(p.pid); err != nil || stat.State != 'S' {
 		return false
 	}
 	// A process that runs wait4 has that state too, even with WNOHANG. In a page fault, the call's number is -1.
 	call, err := procfs.ReadText(p.pid, "syscall")
-	return err == nil && !strings.HasPrefix(call, "running") && !strings.HasPrefix(call, "-1") && crashwatch.HoldsConnection(p.pid, appPort, clientPort)
+	return err == nil && !strings.HasPrefix(call, "running") && !strings.HasPrefix(call, "-1") && crashwatch.HoldsConnection(p.pid, port, clientPort)
 }

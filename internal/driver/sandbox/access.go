@@ -23,9 +23,9 @@ const (
 type namespaceAccess interface {
 	// openSocket returns a stream socket, or for AF_NETLINK a sock_diag socket, of the network namespace of member.
 	openSocket(member pidfd, family int) (int, error)
-	// openLayer returns a detached, read-only mount of a host directory, in which the host's files belong
-	// to the slot's user. parent is AT_FDCWD, or the directory's own descriptor if directory is empty.
-	openLayer(s *slot, parent int, directory string) (int, error)
+	// openLayer returns a detached, read-only mount of a host directory, with the slot's ID mapping
+	// for an image or for the host's files. parent is AT_FDCWD, or the directory's own descriptor if directory is empty.
+	openLayer(s *slot, isImage bool, parent int, directory string) (int, error)
 	// openTmpfs returns a detached mount of a new tmpfs, to which every user can write.
 	openTmpfs() (int, error)
 }
@@ -56,8 +56,8 @@ func (directAccess) openSocket(member pidfd, family int) (int, error) {
 	return socket, err
 }
 
-func (directAccess) openLayer(s *slot, parent int, directory string) (int, error) {
-	users, err := s.openOuterUserNamespace()
+func (directAccess) openLayer(s *slot, isImage bool, parent int, directory string) (int, error) {
+	users, err := s.openIDMapping(isImage)
 	if err != nil {
 		return -1, fmt.Errorf("open the sandbox's user namespace: %w", err)
 	}
@@ -104,7 +104,7 @@ func (a delegatedAccess) openSocket(member pidfd, family int) (int, error) {
 	return a.supervisor.openInWatchdog(program, socket.Load(), nil, int(member))
 }
 
-func (a delegatedAccess) openLayer(_ *slot, parent int, directory string) (int, error) {
+func (a delegatedAccess) openLayer(_ *slot, _ bool, parent int, directory string) (int, error) {
 	program := syscallvm.NewProgram()
 	var inputs []int
 	var tree syscallvm.Value

@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"cirrus.example/cirrus/internal/driver/linux/userns"
+	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 	"cirrus.example/cirrus/internal/driver/snapshot/restore"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
@@ -24,6 +26,8 @@ var (
 	ErrCommandFormat = errors.New("it is neither a linux/amd64 executable nor a script with a #! line")
 )
 
+const stepEnterWorkingDirectory = "enter the image's working directory"
+
 // Boot executes command. A command name without a slash is looked up in the PATH of environment.
 func (s *Sandbox) Boot(ctx context.Context, command, environment []string) error {
 	s.assignEgress()
@@ -31,14 +35,17 @@ func (s *Sandbox) Boot(ctx context.Context, command, environment []string) error
 	if s.target != nil { // StartByBoot: init has already forked the app's root process
 		s.scheduleCPUWeightReset(0)
 		restore.AddExecutePreparation(program)
-		addDropCapabilities(program)
 	} else {
-		addDropCapabilities(program)
-		child := program.NewLabel()
-		pid := program.Fork(child)
-		addClose(program, syscallvm.Control())
-		program.ReapUntil(pid)
-		program.Bind(child)
+		plan.AddRootFork(program)
+	}
+	if root := s.spec.Root.Image; root != nil {
+		program.Call(stepEnterWorkingDirectory, unix.SYS_CHDIR, root.WorkingDirectory)
+	}
+	if s.IDs() != 0 {
+		addBecomeImageUser(program, s.spec.Root.Image.Process)
+	} else {
+		userns.AddDropRootCapabilities(program)
+		userns.AddSetCapabilities(program, userns.Capabilities{})
 	}
 	program.Call("unblock signals", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, program.Words(0), 0, 8)
 	addExecute(program, command, environment)
@@ -55,6 +62,8 @@ func (s *Sandbox) Boot(ctx context.Context, command, environment []string) error
 		return nil // execve closed the last copy of the control socket
 	case !errors.As(err, &failure):
 		return err
+	case strings.Contains(err.Error(), stepEnterWorkingDirectory):
+		return fmt.Errorf("%w %q in %q: %w", ErrInvalidCommand, command[0], s.spec.Root.Image.WorkingDirectory, err)
 	case errors.Is(err, unix.ENOENT):
 		return fmt.Errorf("%w %q: %w", ErrInvalidCommand, command[0], ErrCommandNotFound)
 	case errors.Is(err, unix.EACCES):
@@ -63,10 +72,6 @@ func (s *Sandbox) Boot(ctx context.Context, command, environment []string) error
 		return fmt.Errorf("%w %q: %w", ErrInvalidCommand, command[0], ErrCommandFormat)
 	}
 	return fmt.Errorf("%w %q: %w", ErrInvalidCommand, command[0], err)
-}
-
-func addDropCapabilities(program *syscallvm.Program) {
-	program.Call("drop all capabilities", unix.SYS_CAPSET, program.Words(unix.LINUX_CAPABILITY_VERSION_3), program.Buffer(24))
 }
 
 func addExecute(program *syscallvm.Program, command, environment []string) {

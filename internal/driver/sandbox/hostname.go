@@ -29,9 +29,9 @@ func completeHostnames(names Hostnames) Hostnames {
 // Hostnames returns the sandbox's names.
 func (s *Sandbox) Hostnames() Hostnames { return s.hostnames }
 
-// addHostnames requires the root of the scratch filesystem as the working directory. The size
-// and time of each file are constant, because a snapshot identifies an open file by them.
-func (s *Sandbox) addHostnames(program *syscallvm.Program) {
+// addHostnames requires the root of the scratch filesystem as the working directory, and
+// mounts its files below root. The size and time of each file are constant, because a snapshot identifies an open file by them.
+func (s *Sandbox) addHostnames(program *syscallvm.Program, root string) {
 	names := s.hostnames
 	program.Call("set the host name", unix.SYS_SETHOSTNAME, names.Own, len(names.Own))
 	times := program.Words(rootfs.GeneratedTime.Unix(), 0, rootfs.GeneratedTime.Unix(), 0)
@@ -43,7 +43,7 @@ func (s *Sandbox) addHostnames(program *syscallvm.Program) {
 		program.Call("write "+path, unix.SYS_WRITE, file, contents, len(contents))
 		program.Call("set the times of "+path, unix.SYS_UTIMENSAT, file, 0, times, 0)
 		addClose(program, file)
-		program.Call("replace "+path, unix.SYS_MOUNT, filepath.Base(path), path, 0, unix.MS_BIND, 0)
-		program.Call("make "+path+" read-only", unix.SYS_MOUNT, 0, path, 0, unix.MS_REMOUNT|unix.MS_BIND|unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, 0)
+		program.Call("replace "+path, unix.SYS_MOUNT, filepath.Base(path), root+path, 0, unix.MS_BIND, 0)
+		program.Call("make "+path+" read-only", unix.SYS_MOUNT, 0, root+path, 0, unix.MS_REMOUNT|unix.MS_BIND|unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, 0)
 	}
 }

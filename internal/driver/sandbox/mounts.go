@@ -10,11 +10,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"cirrus.example/cirrus/internal/driver/sandbox/artifactfs"
 	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
 
-// ScratchBytes bounds the files that one sandbox writes, in /tmp and /app together.
+// ScratchBytes bounds the files that one sandbox writes, in all of its writable directories together.
 const ScratchBytes = 256 << 20
 
 const scratchInodes = 65536
@@ -55,18 +56,62 @@ func addMountScratch(program *syscallvm.Program) {
 	program.Call("bind the temporary directory", unix.SYS_MOUNT, temporaryDirectory, rootfs.ScratchDirectory, 0, unix.MS_BIND, 0)
 }
 
-// openLayer is namespaceAccess.openLayer, through the pool's artifact file system if that applies.
-func (s *Sandbox) openLayer(directory string, isArtifact bool) (int, error) {
-	if !isArtifact || s.pool.artifacts == nil {
-		return s.pool.access.openLayer(s.slot, unix.AT_FDCWD, directory)
+func (s *Sandbox) openHostLayer(directory string) (int, error) {
+	return s.pool.access.openLayer(s.slot, false, unix.AT_FDCWD, directory)
+}
+
+// openTreeLayer reads a directory directly if the pool has no artifact file system.
+func (s *Sandbox) openTreeLayer(tree artifactfs.Tree) (int, error) {
+	if s.pool.artifacts == nil {
+		return s.openHostLayer(tree.Name)
 	}
-	descriptor, err := s.pool.artifacts.OpenArtifact(directory)
+	descriptor, err := s.pool.artifacts.OpenTree(tree)
 	if err != nil {
 		return -1, err
 	}
 	defer unix.Close(descriptor)
-	s.artifactDirectory, s.releaseArtifact = directory, s.pool.artifacts.AddInstance(directory, s.cpuMillicores)
-	return s.pool.access.openLayer(s.slot, descriptor, "")
+	return s.pool.access.openLayer(s.slot, tree.Kind != artifactfs.DirectoryTree, descriptor, "")
+}
+
+// openLayers returns the lower layers of the overlay, uppermost first, also after an error.
+func (s *Sandbox) openLayers() (descriptors []int, err error) {
+	root := s.spec.Root
+	trees := []artifactfs.Tree{{Kind: artifactfs.DirectoryTree, Name: root.ArtifactDirectory}}
+	if root.Image != nil {
+		if s.pool.artifacts == nil || s.pool.config.ImageReader == nil {
+			return nil, errImagesUnsupported
+		}
+		trees = listImageTrees(root.Image)
+	}
+	if root.ExtraLayer != "" {
+		descriptor, err := s.openHostLayer(root.ExtraLayer)
+		if err != nil {
+			return nil, fmt.Errorf("mount %s: %w", root.ExtraLayer, err)
+		}
+		descriptors = append(descriptors, descriptor)
+	}
+	for _, tree := range trees {
+		descriptor, err := s.openTreeLayer(tree)
+		if err != nil {
+			return descriptors, fmt.Errorf("mount %s: %w", tree.Name, err)
+		}
+		descriptors = append(descriptors, descriptor)
+	}
+	if s.pool.artifacts != nil {
+		s.addToBudget(trees[0].Name)
+	}
+	return descriptors, nil
+}
+
+func (s *Sandbox) addToBudget(treeName string) {
+	removeInstance, removeUsers := s.pool.artifacts.AddInstance(treeName, s.cpuMillicores), func() {}
+	if s.IDs() != 0 {
+		removeUsers = s.pool.artifacts.AddUsers(s.IDs(), treeName)
+	}
+	s.treeName, s.releaseArtifact = treeName, func() {
+		removeUsers()
+		removeInstance()
+	}
 }
 
 // DisableLookupThrottle is artifactfs.Filesystem.AddBoot. enableThrottle must precede Release.
@@ -74,7 +119,7 @@ func (s *Sandbox) DisableLookupThrottle() (enableThrottle func()) {
 	if s.pool.artifacts == nil {
 		return func() {}
 	}
-	return s.pool.artifacts.AddBoot(s.artifactDirectory)
+	return s.pool.artifacts.AddBoot(s.treeName)
 }
 
 func (s *Sandbox) mountRoot(ctx context.Context) error {
@@ -88,23 +133,21 @@ func (s *Sandbox) mountRoot(ctx context.Context) error {
 	return err
 }
 
-// addMountRoot mounts a writable overlay as the app's directory and enters it. The
-// caller sends the returned descriptors with program, and then closes them.
-func (s *Sandbox) addMountRoot(program *syscallvm.Program) (descriptors []int, err error) {
-	layers := []string{s.spec.Root.ArtifactDirectory}
-	if s.spec.Root.ExtraLayer != "" {
-		layers = []string{s.spec.Root.ExtraLayer, s.spec.Root.ArtifactDirectory}
+// addMountRoot mounts a writable overlay as the app's directory or as the root, and enters
+// it. The caller sends the returned descriptors with program, and then closes them.
+func (s *Sandbox) addMountRoot(program *syscallvm.Program) ([]int, error) {
+	isImage := s.spec.Root.Image != nil
+	descriptors, err := s.openLayers()
+	if err == nil && isImage {
+		err = s.addImageRootAttributes(program)
+	}
+	if err != nil {
+		closeDescriptors(descriptors)
+		return nil, err
 	}
 	s.addMountView(program)
-	s.addHostnames(program)
-	names := make([]string, len(layers))
-	for index, directory := range layers {
-		tree, err := s.openLayer(directory, index == len(layers)-1)
-		if err != nil {
-			closeDescriptors(descriptors)
-			return nil, fmt.Errorf("mount %s: %w", directory, err)
-		}
-		descriptors = append(descriptors, tree)
+	names := make([]string, len(descriptors))
+	for index := range descriptors {
 		names[index] = "layer" + strconv.Itoa(index)
 		program.Call("create a layer's mount point", unix.SYS_MKDIR, names[index], 0o755)
 		program.Call("attach a layer", unix.SYS_MOVE_MOUNT, syscallvm.Received(index), "", unix.AT_FDCWD, names[index], unix.MOVE_MOUNT_F_EMPTY_PATH)
@@ -112,6 +155,19 @@ func (s *Sandbox) addMountRoot(program *syscallvm.Program) (descriptors []int, e
 	}
 	options := "lowerdir=" + strings.Join(names, ":") + ",upperdir=" + upperDirectory + ",workdir=" + workDirectory + ",userxattr"
 	program.Call(stepMountOverlay, unix.SYS_MOUNT, "app", rootfs.AppDirectory, "overlay", unix.MS_NOSUID|unix.MS_NODEV, options)
-	program.Call("enter the app's directory", unix.SYS_CHDIR, rootfs.AppDirectory)
+	if isImage {
+		s.addEnterImage(program)
+	} else {
+		s.addHostnames(program, "")
+		program.Call("enter the app's directory", unix.SYS_CHDIR, rootfs.AppDirectory)
+	}
 	return descriptors, nil
+}
+
+// GetWritableDirectories returns where the app sees the overlay, and the scratch directory that a checkpoint saves itself.
+func (s *Sandbox) GetWritableDirectories() (overlay, scratch string) {
+	if s.spec.Root.Image != nil {
+		return "/", rootfs.SharedMemoryDirectory
+	}
+	return rootfs.AppDirectory, rootfs.ScratchDirectory
 }

@@ -24,6 +24,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
 	"cirrus.example/cirrus/internal/driver/snapshot/pager"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
+	"cirrus.example/cirrus/internal/model/imagefs"
 )
 
 // ErrPoolClosed is returned by a pool after Close.
@@ -41,6 +42,8 @@ type Config struct {
 	Proxy        *egress.Proxy // nil: no outbound traffic
 	// ArtifactReader, if set, serves the lowest layer of the app's directory, where the kernel supports package artifactfs.
 	ArtifactReader driver.ArtifactReader
+	// ImageReader is required for Root.Image, as are ArtifactReader and that support.
+	ImageReader imagefs.Reader
 	// DefaultLimits are set ahead of time, so that most wakes write no cgroup file.
 	DefaultLimits cgroup.Limits
 	// DescriptorLimit is the host's RLIMIT_NOFILE.
@@ -149,10 +152,11 @@ func (p *Pool) startArtifactFilesystem() {
 	var err error
 	p.artifacts, err = artifactfs.Start(artifactfs.Config{
 		IsPrivileged: p.config.IsPrivileged, WatchedPID: p.supervisor.watchdogProcess.Pid, OnFailure: p.supervisor.killWatchdog,
-		Reader: p.config.ArtifactReader, Logger: cmp.Or(p.config.Logger, slog.Default()),
+		Reader: p.config.ArtifactReader, ImageReader: p.config.ImageReader, GeneratedFiles: listGeneratedImageFiles(),
+		Logger: cmp.Or(p.config.Logger, slog.Default()),
 	})
 	if err != nil {
-		slog.Warn("instances read their files unverified, and only the scrub finds corruption; use Linux 6.15 with /dev/fuse, or a filesystem with data checksums", "error", err)
+		slog.Warn("the host cannot run images, instances read their files unverified, and only the scrub finds corruption; use Linux 6.15 with /dev/fuse, or a filesystem with data checksums", "error", err)
 	}
 }
 

@@ -8,11 +8,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
 
 // ReplacedFilesDirectory is the mount point of ReplacedFiles. The sandboxes' root must have it.
-const ReplacedFilesDirectory = "/etc/cirrus/replaced"
+const ReplacedFilesDirectory = rootfs.PlatformDirectory + "/replaced"
 
 // ReplacedFiles are previous versions of the host's files.
 type ReplacedFiles struct {
@@ -33,7 +34,7 @@ func (s *Sandbox) provideReplacedFiles(ctx context.Context, files *ReplacedFiles
 }
 
 func (s *Sandbox) mountReplacedFiles(ctx context.Context, directory string) error {
-	tree, err := s.openLayer(directory, false)
+	tree, err := s.openHostLayer(directory)
 	if err != nil {
 		return err
 	}

@@ -184,11 +184,9 @@ func addResourceLimits(program *syscallvm.Program) error {
 	return nil
 }
 
-// addPrivilegeRestrictions ensures that a descendant without capabilities can never regain any.
+// addPrivilegeRestrictions ensures that a descendant can never regain a capability that it has dropped.
 func addPrivilegeRestrictions(program *syscallvm.Program) error {
-	const secureNoRoot, secureNoRootLocked = 1 << 0, 1 << 1
-	program.Call("set securebits", unix.SYS_PRCTL, unix.PR_SET_SECUREBITS, secureNoRoot|secureNoRootLocked)
-	for capability := range 64 {
+	for capability := range userns.ListCapabilities(^userns.RootCapabilities) {
 		program.Try("drop a capability that the kernel may define", unix.SYS_PRCTL, unix.PR_CAPBSET_DROP, capability)
 	}
 	program.Call("set no_new_privs", unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1)

@@ -11,6 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/sandbox/egress"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
+	"cirrus.example/cirrus/internal/model/imagefs"
 )
 
 // StartMethod says how a sandbox's app will start.
@@ -41,6 +42,8 @@ type Spec struct {
 
 // Root describes the files that an app sees.
 type Root struct {
+	// Image, if set, is the whole root, and the other fields are empty.
+	Image *imagefs.Root
 	// ArtifactDirectory is the lowest layer of the app's directory.
 	ArtifactDirectory string
 	// ExtraLayer, if set, is a directory of the host that overlays ArtifactDirectory.

@@ -3,12 +3,14 @@
 package sandbox
 
 import (
+	"context"
 	"os"
 	"strconv"
 
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/sandbox/egress"
+	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
 )
 
 // PauseEgress is egress.Endpoint.Pause.
@@ -24,7 +26,14 @@ func (s *Sandbox) PauseEgress() (*egress.Pause, error) {
 	return s.slot.endpoint.Pause()
 }
 
-// OpenUpperDirectory returns the changes that the app has made to its directory.
+// SaveCheckpoint is checkpoint.Save, and sets the options that describe the sandbox's files and users.
+func (s *Sandbox) SaveCheckpoint(ctx context.Context, options checkpoint.Options) error {
+	_, scratch := s.GetWritableDirectories()
+	options.ScratchDirectories, options.HasOwnRoot, options.IDs = []string{scratch}, s.spec.Root.Image != nil, s.IDs()
+	return checkpoint.Save(ctx, options)
+}
+
+// OpenUpperDirectory returns the changes that the app has made to the overlay.
 func (s *Sandbox) OpenUpperDirectory() (*os.Root, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()

@@ -21,7 +21,7 @@ func (s *Sandbox) restoreUpperDirectory(archive io.Reader) error {
 		return err
 	}
 	defer upper.Close()
-	return s.runAsSandboxUser(func() error { return layer.ExtractToRoot(archive, upper) })
+	return s.runAsSandboxUser(func() error { return layer.ExtractToRoot(archive, upper, s.IDs()) })
 }
 
 // runAsSandboxUser is for writes to a tmpfs of the sandbox, which accepts only the users of its user namespace.
@@ -32,7 +32,8 @@ func (s *Sandbox) runAsSandboxUser(run func() error) error {
 	return runWithFileOwner(int(s.slot.ids), run)
 }
 
-// runWithFileOwner calls run on a thread whose filesystem user and group ID is ownerID.
+// runWithFileOwner calls run on a thread whose filesystem user and group ID is ownerID. The thread keeps its
+// capabilities, so it can give files to other users.
 func runWithFileOwner(ownerID int, run func() error) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -43,9 +44,19 @@ func runWithFileOwner(ownerID int, run func() error) error {
 	setOwner := func(userID, groupID int) error {
 		return errors.Join(unix.Setfsgid(groupID), unix.Setfsuid(userID), unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(deathSignal), 0, 0, 0))
 	}
-	err := setOwner(ownerID, ownerID)
+	err := errors.Join(setOwner(ownerID, ownerID), raiseEffectiveCapabilities())
 	if err == nil {
 		err = run()
 	}
 	return errors.Join(err, setOwner(unix.Geteuid(), unix.Getegid()))
+}
+
+// raiseEffectiveCapabilities reverts the effect that setfsuid has on the calling thread's capabilities.
+func raiseEffectiveCapabilities() error {
+	header, sets := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, [2]unix.CapUserData{}
+	if err := unix.Capget(&header, &sets[0]); err != nil {
+		return err
+	}
+	sets[0].Effective = sets[0].Permitted
+	return unix.Capset(&header, &sets[0])
 }

@@ -99,10 +99,11 @@ func (s *slot) writeInnerIDMaps(ctx context.Context, mapWriter *syscallvm.Channe
 	return explainFirstReply(err)
 }
 
-func (s *slot) openOuterUserNamespace() (int, error) {
+// openIDMapping returns the inner user namespace for an image, and otherwise the outer one.
+func (s *slot) openIDMapping(isImage bool) (int, error) {
 	inner, err := unix.Open(s.formatProcPath("ns/user"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return -1, err
+	if err != nil || isImage {
+		return inner, err
 	}
 	defer unix.Close(inner)
 	return unix.IoctlRetInt(inner, unix.NS_GET_PARENT)

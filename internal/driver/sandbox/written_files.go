@@ -5,11 +5,10 @@ package sandbox
 import (
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
-
-	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
 )
 
 // maxInspectedEntries bounds the host's work for each of an app's writable directories.
@@ -23,7 +22,8 @@ func (s *Sandbox) ListWrittenFiles(since time.Time) (paths []string) {
 		return nil
 	}
 	defer scratch.Close()
-	for _, mount := range []struct{ source, target string }{{upperDirectory, rootfs.AppDirectory}, {temporaryDirectory, rootfs.ScratchDirectory}} {
+	overlayPath, scratchPath := s.GetWritableDirectories()
+	for _, mount := range []struct{ source, target string }{{upperDirectory, overlayPath}, {temporaryDirectory, scratchPath}} {
 		entryCount := 0
 		_ = fs.WalkDir(scratch.FS(), mount.source, func(path string, entry fs.DirEntry, err error) error {
 			entryCount++
@@ -34,7 +34,7 @@ func (s *Sandbox) ListWrittenFiles(since time.Time) (paths []string) {
 				return fs.SkipDir
 			}
 			if info, err := entry.Info(); err == nil && info.Mode().IsRegular() && info.Size() > 0 && !info.ModTime().Before(since) {
-				paths = append(paths, mount.target+strings.TrimPrefix(path, mount.source))
+				paths = append(paths, filepath.Join(mount.target, strings.TrimPrefix(path, mount.source)))
 			}
 			return nil
 		})

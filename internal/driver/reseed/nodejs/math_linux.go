@@ -3,11 +3,16 @@ package nodejs
 import (
 	"errors"
 	"math/bits"
+	"regexp"
+	"slices"
 
 	"cirrus.example/cirrus/internal/driver/reseed/memory"
+	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
 
 const xorshiftStateSize = 16
+
+var glibcPath = regexp.MustCompile(`/libc(\.so\.6|-2\.\d+\.so)`)
 
 // patchMathRandom reseeds Math.random in each native context.
 // A context has three consecutive slots: the number of unused values in its
@@ -59,6 +64,10 @@ func (h heap) patchIsolateGenerators() {
 		maxStepCount            = 1 << 22
 		maxTotalStepCount       = 1 << 27
 	)
+	if !slices.ContainsFunc(h.Areas, func(area procfs.Area) bool { return glibcPath.MatchString(area.Path) }) {
+		h.ReportHazard("Node runs without glibc, so Math.random in later vm contexts is not reseeded")
+		return
+	}
 	var candidates []uint64
 	for header := range h.FindWords(func(word uint64) bool { return word&^chunkFlags == chunkHeader }) {
 		if address := header + memory.WordSize; isPlausiblyRandom(h.ReadWord(address), h.ReadWord(address+8), h.ReadWord(address+16)) {

@@ -1,10 +1,14 @@
 package artifactfs
 
 import (
+	"strconv"
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
+
+	"cirrus.example/cirrus/internal/driver/linux/userns"
 )
 
 // A lookup of a missing name takes one token, and a direct read one more for each bytesPerToken.
@@ -25,15 +29,24 @@ type budget struct {
 	bootCount  int
 }
 
-// budgetTable has a budget for each artifact directory that an instance uses.
+// budgetTable has a budget for each DirectoryTree and PrivateTree that an instance uses.
 type budgetTable struct {
 	mutex       sync.Mutex
-	byDirectory map[string]budget
+	byDirectory map[string]budget // by Tree.Name
+	// treeNames attributes the requests for files that several trees share. Its keys are userns.Range values.
+	treeNames sync.Map
 }
 
-// AddInstance adds an instance's CPU limit to the budget of directory until removeInstance is called.
+// AddInstance adds an instance's CPU limit to the budget of the tree named directory until removeInstance is called.
 func (f *Filesystem) AddInstance(directory string, millicores int) (removeInstance func()) {
 	return f.budgets.addShare(directory, max(millicores, minMillicores), 0)
+}
+
+// AddUsers charges the requests of the users in ids for any image's files to the tree named
+// treeName, until removeUsers is called. So no project can use up another's budget through a base.
+func (f *Filesystem) AddUsers(ids userns.Range, treeName string) (removeUsers func()) {
+	f.budgets.treeNames.Store(ids, treeName)
+	return func() { f.budgets.treeNames.Delete(ids) }
 }
 
 // AddBoot exempts lookups in directory from its budget until removeBoot is called. The missing names of a
@@ -71,8 +84,16 @@ func (t *budgetTable) adjustBudget(directory string, millicoreChange, bootCountC
 	t.byDirectory[directory] = adjusted
 }
 
-// getBudget returns the zero budget, which delays nothing, if no instance uses directory.
-func (t *budgetTable) getBudget(directory string) budget {
+// findBudget returns the zero budget, which delays nothing, if no instance uses tree.
+func (t *budgetTable) findBudget(tree Tree, threadID uint32) budget {
+	directory := tree.Name
+	var status unix.Stat_t
+	// The request's own user ID is that of the overlay's mounter, and is omitted for an ID-mapped mount.
+	if tree.Kind != DirectoryTree && unix.Stat("/proc/"+strconv.Itoa(int(threadID)), &status) == nil {
+		if name, isKnown := t.treeNames.Load(userns.FindRange(status.Uid)); isKnown {
+			directory = name.(string)
+		}
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.byDirectory[directory]

@@ -1,11 +1,11 @@
-// Package artifactfs presents extracted artifacts through a read-only FUSE file system, so that all that
-// an instance reads of them passes a driver.ArtifactReader. The kernel caches the results, and
+// Package artifactfs presents deployed directories and images through a read-only FUSE file system, so that all
+// that an instance reads of them passes a reader that verifies it. The kernel caches the results, and
 // so the reader sees each read from the disk, but no read from memory.
+//
+// Files of images with the same imagefs.Content.ID are one inode, with one copy in the page cache.
 package artifactfs
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -15,6 +15,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/fusemount"
+	"cirrus.example/cirrus/internal/model/imagefs"
 )
 
 // maxBackgroundCount bounds the concurrent readahead requests, each of which can block a thread.
@@ -26,12 +27,15 @@ type Config struct {
 	IsPrivileged bool
 	WatchedPID   int
 	// OnFailure is called when the FUSE connection has ended.
-	OnFailure func()
-	Reader    driver.ArtifactReader
-	Logger    *slog.Logger
+	OnFailure   func()
+	Reader      driver.ArtifactReader
+	ImageReader imagefs.Reader
+	// GeneratedFiles are part of every PrivateTree, by relative path. They include their parents, and have no content.
+	GeneratedFiles map[string]imagefs.File
+	Logger         *slog.Logger
 }
 
-// Filesystem has a subdirectory of its root for each artifact. It is safe for concurrent use.
+// Filesystem has a subdirectory of its root for each Tree. It is safe for concurrent use.
 type Filesystem struct {
 	fuse.RawFileSystem // answers ENOSYS, after which the kernel no longer sends opens and closes
 	config             Config
@@ -43,12 +47,12 @@ type Filesystem struct {
 	firstLookup        sync.Once
 
 	mutex sync.Mutex
-	// openings has the calls of OpenArtifact in progress, by the name of their subdirectory.
+	// openings has the calls of OpenTree in progress, by the name of their subdirectory.
 	openings map[string]*opening
 }
 
 type opening struct {
-	directory string
+	tree      Tree
 	callCount int
 }
 
@@ -84,26 +88,19 @@ func (f *Filesystem) Close() {
 	unix.Close(f.mount.Root)
 }
 
-// FormatSubdirectoryName returns the name in the root of the file system that has the content of directory.
-func FormatSubdirectoryName(directory string) string {
-	digest := sha256.Sum256([]byte(directory))
-	return hex.EncodeToString(digest[:])
-}
-
-// OpenArtifact returns an O_PATH descriptor of the subdirectory that has the content of directory.
-// That content must be the same whenever directory exists.
-func (f *Filesystem) OpenArtifact(directory string) (int, error) {
-	name := FormatSubdirectoryName(directory)
-	f.countOpening(name, directory, 1)
-	defer f.countOpening(name, directory, -1)
+// OpenTree returns an O_PATH descriptor of the subdirectory for tree.
+func (f *Filesystem) OpenTree(tree Tree) (int, error) {
+	name := tree.FormatSubdirectoryName()
+	f.countOpening(name, tree, 1)
+	defer f.countOpening(name, tree, -1)
 	return f.mount.OpenEntry(name, unix.O_PATH|unix.O_DIRECTORY)
 }
 
-func (f *Filesystem) countOpening(name, directory string, change int) {
+func (f *Filesystem) countOpening(name string, tree Tree, change int) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.openings[name] == nil {
-		f.openings[name] = &opening{directory: directory}
+		f.openings[name] = &opening{tree: tree}
 	}
 	f.openings[name].callCount += change
 	if f.openings[name].callCount == 0 {
@@ -111,18 +108,18 @@ func (f *Filesystem) countOpening(name, directory string, change int) {
 	}
 }
 
-func (f *Filesystem) findOpening(name string) (directory string, isFound bool) {
+func (f *Filesystem) findOpening(name string) (tree Tree, isFound bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if found := f.openings[name]; found != nil {
-		return found.directory, true
+		return found.tree, true
 	}
-	return "", false
+	return Tree{}, false
 }
 
-// evictNodes makes the kernel drop, and then forget, the files of directories that no instance has open.
-func (f *Filesystem) evictNodes(directories []string) {
-	for _, directory := range directories {
-		f.mount.InvalidateEntry(f.server, FormatSubdirectoryName(directory))
+// evictNodes makes the kernel drop, and then forget, the files of trees that no instance has open.
+func (f *Filesystem) evictNodes(trees []Tree) {
+	for _, tree := range trees {
+		f.mount.InvalidateEntry(f.server, tree.FormatSubdirectoryName())
 	}
 }

@@ -29,9 +29,9 @@ func TestHostThatIsKilledWithItsSentinelDuringALookupExits(t *testing.T) {
 		reader := stalledReader{received: make(chan struct{})}
 		f, err := Start(Config{IsPrivileged: true, WatchedPID: os.Getpid(), OnFailure: func() {}, Reader: reader, Logger: slog.Default()})
 		require.NoError(t, err)
-		go func() { _, _ = f.OpenArtifact("app") }()
+		go func() { _, _ = f.OpenTree(Tree{Name: "app"}) }()
 		<-reader.received
-		go f.evictNodes([]string{"other"})
+		go f.evictNodes([]Tree{{Name: "other"}})
 	})
 	require.NoError(t, fusemounttest.KillWithSentinel(t, host, fusemounttest.ExitTimeout))
 }

@@ -7,7 +7,6 @@ import (
 	"path"
 	"sync"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
@@ -15,8 +14,6 @@ import (
 const (
 	// attributeTimeout, in seconds, keeps the kernel from asking for attributes again.
 	attributeTimeout = math.MaxInt32
-	// inodeMask keeps inode numbers exact in JavaScript.
-	inodeMask = 1<<52 - 1
 	// maxListingCount bounds listingCache.
 	maxListingCount = 16
 )
@@ -26,27 +23,8 @@ func (f *Filesystem) convertError(file location, err error) fuse.Status {
 	if errors.Is(err, fs.ErrNotExist) {
 		return fuse.ENOENT
 	}
-	f.config.Logger.Error("an instance cannot read its file", "artifact", file.directory, "name", file.name, "error", err)
+	f.config.Logger.Error("an instance cannot read its file", "artifact", file.tree.Name, "name", file.name, "error", err)
 	return fuse.EIO
-}
-
-// computeInode returns a number that is equal on all hosts.
-func computeInode(name string) uint64 { return xxhash.Sum64String(name)&inodeMask | 1<<32 }
-
-func (f *Filesystem) readAttributes(file location, attributes *fuse.Attr) fuse.Status {
-	info, err := f.config.Reader.Lstat(file.directory, file.name)
-	if err != nil {
-		return f.convertError(file, err)
-	}
-	*attributes = *fuse.ToAttr(info)
-	attributes.SetTimes(nil, new(info.ModTime()), nil)
-	attributes.Ino, attributes.Owner = computeInode(file.name), fuse.Owner{}
-	if info.IsDir() {
-		attributes.Mode = unix.S_IFDIR | 0o755
-	} else {
-		attributes.Nlink = 1 // Other links belong to other artifacts.
-	}
-	return fuse.OK
 }
 
 // Lookup implements fuse.RawFileSystem.
@@ -55,24 +33,24 @@ func (f *Filesystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name strin
 	var file location
 	parent := f.nodes.findNode(header.NodeId)
 	if parent != nil {
-		file = location{parent.directory, path.Join(parent.name, name)}
-	} else if directory, isFound := f.findOpening(name); isFound {
-		file = location{directory, "."}
+		file = location{parent.tree, path.Join(parent.name, name)}
+	} else if tree, isFound := f.findOpening(name); isFound {
+		file = location{tree, "."}
 	} else {
 		return fuse.ENOENT
 	}
-	status := f.readAttributes(file, &out.Attr)
-	if status == fuse.ENOENT && parent != nil {
-		f.budgets.getBudget(file.directory).throttleMissingName()
+	found, err := f.getReader(file.tree).readInode(file.name)
+	if errors.Is(err, fs.ErrNotExist) && parent != nil {
+		f.budgets.findBudget(file.tree, header.Pid).throttleMissingName()
 		*out = fuse.EntryOut{EntryValid: attributeTimeout} // The kernel caches the absence for further instances.
 		return fuse.OK
 	}
-	if !status.Ok() {
-		return status
+	if err != nil {
+		return f.convertError(file, err)
 	}
-	out.NodeId, out.EntryValid, out.AttrValid = f.nodes.addLookup(file, out.Size), attributeTimeout, attributeTimeout
-	if directories := f.nodes.selectEvictions(); directories != nil {
-		go f.evictNodes(directories) // It needs a lock that this request holds.
+	*out = fuse.EntryOut{NodeId: f.nodes.addLookup(file, found), Attr: found.attributes, EntryValid: attributeTimeout, AttrValid: attributeTimeout}
+	if trees := f.nodes.selectEvictions(); trees != nil {
+		go f.evictNodes(trees) // It needs a lock that this request holds.
 	}
 	return fuse.OK
 }
@@ -84,7 +62,8 @@ func (f *Filesystem) Forget(nodeID, lookupCount uint64) { f.nodes.removeLookups(
 func (f *Filesystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	out.AttrValid = attributeTimeout
 	if file := f.nodes.findNode(input.NodeId); file != nil {
-		return f.readAttributes(file.location, &out.Attr)
+		out.Attr = file.attributes
+		return fuse.OK
 	}
 	out.Attr = fuse.Attr{Ino: fuse.FUSE_ROOT_ID, Mode: unix.S_IFDIR | 0o700, Nlink: 1}
 	return fuse.OK
@@ -112,7 +91,7 @@ func (f *Filesystem) ListXAttr(<-chan struct{}, *fuse.InHeader, []byte) (uint32,
 // Readlink implements fuse.RawFileSystem.
 func (f *Filesystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
 	link := f.nodes.findNode(header.NodeId)
-	target, err := f.config.Reader.ReadLink(link.directory, link.name)
+	target, err := f.getReader(link.tree).readLink(link)
 	if err != nil {
 		return nil, f.convertError(link.location, err)
 	}
@@ -125,14 +104,14 @@ func (f *Filesystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) 
 	if file == nil { // The kernel has forgotten it during a readahead.
 		return nil, fuse.EIO
 	}
-	if input.Offset >= file.size {
+	if input.Offset >= file.attributes.Size {
 		return fuse.ReadResultData(nil), fuse.OK
 	}
 	if input.ReadFlags&fuse.READ_LOCKOWNER != 0 { // Only O_DIRECT sets it.
-		f.budgets.getBudget(file.directory).waitForTokens(1 + int(input.Size)/bytesPerToken)
+		f.budgets.findBudget(file.tree, input.Pid).waitForTokens(1 + int(input.Size)/bytesPerToken)
 	}
-	buffer = buffer[:min(uint64(input.Size), file.size-input.Offset)]
-	if err := f.config.Reader.ReadAt(file.directory, file.name, buffer, int64(input.Offset)); err != nil {
+	buffer = buffer[:min(uint64(input.Size), file.attributes.Size-input.Offset)]
+	if err := f.getReader(file.tree).readContent(file, buffer, int64(input.Offset)); err != nil {
 		return nil, f.convertError(file.location, err)
 	}
 	return fuse.ReadResultData(buffer), fuse.OK
@@ -163,16 +142,13 @@ func (f *Filesystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.Di
 }
 
 func (f *Filesystem) listEntries(directory location) ([]fuse.DirEntry, error) {
-	children, err := f.config.Reader.ReadDir(directory.directory, directory.name)
-	entries := make([]fuse.DirEntry, 0, 2+len(children))
-	addEntry := func(name string, mode uint32) {
-		entries = append(entries, fuse.DirEntry{Name: name, Mode: mode, Ino: computeInode(path.Join(directory.name, name)), Off: uint64(len(entries) + 1)})
-	}
-	addEntry(".", unix.S_IFDIR)
-	addEntry("..", unix.S_IFDIR)
-	modes := map[fs.FileMode]uint32{0: unix.S_IFREG, fs.ModeDir: unix.S_IFDIR, fs.ModeSymlink: unix.S_IFLNK}
-	for _, child := range children {
-		addEntry(child.Name(), modes[child.Type()])
+	children, err := f.getReader(directory.tree).listEntries(directory.name)
+	entries := append([]fuse.DirEntry{
+		{Name: ".", Mode: unix.S_IFDIR, Ino: computeInodeNumber(directory.name)},
+		{Name: "..", Mode: unix.S_IFDIR, Ino: computeInodeNumber(path.Join(directory.name, ".."))},
+	}, children...)
+	for index := range entries {
+		entries[index].Off = uint64(index + 1)
 	}
 	return entries, err
 }

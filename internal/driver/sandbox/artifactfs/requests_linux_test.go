@@ -3,6 +3,7 @@ package artifactfs
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"strconv"
 	"testing"
 	"testing/synctest"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/linux/userns"
 	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
@@ -44,7 +46,7 @@ func measureDelay(t *testing.T, requestCount int, sendRequest requestSender, add
 		f.firstLookup.Do(func() {})
 		addInstances(f)
 		time.Sleep(time.Minute) // fills the token bucket
-		header, startTime := fuse.InHeader{NodeId: f.nodes.addLookup(location{"app", "."}, 1)}, time.Now()
+		header, startTime := fuse.InHeader{NodeId: f.nodes.addLookup(location{Tree{Name: "app"}, "."}, inode{attributes: fuse.Attr{Size: 1}})}, time.Now()
 		for index := range requestCount {
 			sendRequest(f, header, index)
 		}
@@ -104,4 +106,18 @@ func TestRepeatedReadaheadOfOnePageIsThrottled(t *testing.T) {
 		violation = errors.New("20,000 reads at offset 0 had no delay")
 	}
 	knownbug.Expect(t, "an app that drops its page cache uses the host's CPU without a limit", violation)
+}
+
+func TestLookupInABaseIsChargedToTheCallersTree(t *testing.T) {
+	var f Filesystem
+	defer f.AddInstance("app", 250)()
+	defer f.AddInstance("other", 500)()
+	base, threadID := Tree{Kind: BaseTree, Name: "base"}, uint32(os.Getpid())
+	ownUsers := userns.FindRange(uint32(os.Geteuid()))
+	defer f.AddUsers(ownUsers+userns.IDCount, "other")()
+	require.Nil(t, f.budgets.findBudget(base, threadID).limiter)
+	removeUsers := f.AddUsers(ownUsers, "app")
+	require.Equal(t, 250, f.budgets.findBudget(base, threadID).millicores)
+	removeUsers()
+	require.Nil(t, f.budgets.findBudget(base, threadID).limiter)
 }

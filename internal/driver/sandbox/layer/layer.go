@@ -1,6 +1,6 @@
 //go:build linux
 
-// Package layer saves the changes that an app made to its directory. It converts
+// Package layer saves the changes that an app made to its directory or image. It converts
 // the upper directory of an overlay mount to a tar stream, and the stream to the
 // upper directory or a lower layer of a later mount.
 //
@@ -22,20 +22,25 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/linux/userns"
 )
 
 const (
 	// opaqueAttribute marks a directory that hides the lower layers' entries.
 	opaqueAttribute = "user.overlay.opaque"
 	attributePrefix = "SCHILY.xattr."
+	// socketRecord marks a FIFO that stands for a socket, which tar cannot represent.
+	socketRecord = "CIRRUS.socket"
 )
 
 // Archive writes the entries of upper, whose files may total maxBytes, to output.
-func Archive(output io.Writer, upper *os.Root, maxBytes int64) error {
+// Unless ids is zero, it records their owners as IDs of the sandbox.
+func Archive(output io.Writer, upper *os.Root, maxBytes int64, ids userns.Range) error {
 	archive := tar.NewWriter(output)
-	remainingBytes := maxBytes
+	remainingBytes, firstNames := maxBytes, map[uint64]string{}
 	err := walkInCreationOrder(upper, ".", func(name string) error {
-		header, err := buildHeader(upper, name)
+		header, err := buildHeader(upper, name, ids, firstNames)
 		if err != nil {
 			return fmt.Errorf("save %q: %w", name, err)
 		}
@@ -77,7 +82,8 @@ func walkInCreationOrder(root *os.Root, directory string, visit func(name string
 	return nil
 }
 
-func buildHeader(upper *os.Root, name string) (*tar.Header, error) {
+// buildHeader adds name to firstNames, by its inode number, if the file has further names.
+func buildHeader(upper *os.Root, name string, ids userns.Range, firstNames map[uint64]string) (*tar.Header, error) {
 	info, err := upper.Lstat(name)
 	if err != nil {
 		return nil, err
@@ -87,11 +93,18 @@ func buildHeader(upper *os.Root, name string) (*tar.Header, error) {
 		Name: name, Mode: int64(status.Mode &^ unix.S_IFMT), Format: tar.FormatPAX,
 		ModTime: info.ModTime(), AccessTime: time.Unix(status.Atim.Unix()),
 	}
+	if ids != 0 {
+		header.Uid, header.Gid = int(ids.ConvertToSandbox(status.Uid)), int(ids.ConvertToSandbox(status.Gid))
+	}
+	if status.Nlink > 1 && info.Mode()&(fs.ModeDir|fs.ModeDevice) == 0 {
+		if firstName, isKnown := firstNames[status.Ino]; isKnown {
+			header.Typeflag, header.Linkname = tar.TypeLink, firstName
+			return header, nil
+		}
+		firstNames[status.Ino] = name
+	}
 	switch info.Mode().Type() {
 	case 0:
-		if status.Nlink > 1 { // a write to a lower layer's file would change only one of its names
-			return nil, errors.New("a hard link in the app's directory cannot be part of a snapshot")
-		}
 		header.Typeflag, header.Size = tar.TypeReg, info.Size()
 		err = withFile(upper, name, func(file *os.File) error { return saveAttributes(file, header) })
 	case fs.ModeSymlink:
@@ -102,8 +115,12 @@ func buildHeader(upper *os.Root, name string) (*tar.Header, error) {
 	case fs.ModeDir:
 		header.Typeflag = tar.TypeDir
 		err = withFile(upper, name, func(directory *os.File) error { return saveAttributes(directory, header) })
+	case fs.ModeNamedPipe:
+		header.Typeflag = tar.TypeFifo
+	case fs.ModeSocket:
+		header.Typeflag, header.PAXRecords = tar.TypeFifo, map[string]string{socketRecord: "1"}
 	default:
-		err = errors.New("a socket or FIFO in the app's directory cannot be part of a snapshot")
+		err = fmt.Errorf("a file of type %s cannot be part of a snapshot", info.Mode().Type())
 	}
 	return header, err
 }
@@ -119,7 +136,7 @@ func saveAttributes(file *os.File, header *tar.Header) error {
 	header.PAXRecords = map[string]string{}
 	for name := range strings.SplitSeq(string(buffer[:size]), "\x00") {
 		if strings.HasPrefix(name, "system.") {
-			return errors.New("an access control list in the app's directory cannot be part of a snapshot")
+			return errors.New("an access control list cannot be part of a snapshot")
 		}
 		if name == opaqueAttribute || strings.HasPrefix(name, "user.") && !strings.HasPrefix(name, "user.overlay.") {
 			size, err := unix.Fgetxattr(int(file.Fd()), name, buffer)
@@ -140,11 +157,12 @@ func Extract(input io.Reader, directory string) error {
 		return err
 	}
 	defer root.Close()
-	return ExtractToRoot(input, root)
+	return ExtractToRoot(input, root, 0)
 }
 
-// ExtractToRoot is Extract for an open directory.
-func ExtractToRoot(input io.Reader, root *os.Root) error {
+// ExtractToRoot is Extract for an open directory. Unless ids is zero, it restores the owners and all mode bits,
+// for which the calling thread needs the capabilities of root, and root must be on a nosuid mount.
+func ExtractToRoot(input io.Reader, root *os.Root, ids userns.Range) error {
 	for archive := tar.NewReader(input); ; {
 		header, err := archive.Next()
 		if errors.Is(err, io.EOF) {
@@ -153,7 +171,7 @@ func ExtractToRoot(input io.Reader, root *os.Root) error {
 			return err
 		}
 		if err := withFile(root, path.Dir(header.Name), func(parent *os.File) error {
-			return extractEntry(root, int(parent.Fd()), header, archive)
+			return extractEntry(root, int(parent.Fd()), header, archive, ids)
 		}); err != nil {
 			return fmt.Errorf("extract %q: %w", header.Name, err)
 		}
@@ -161,7 +179,7 @@ func ExtractToRoot(input io.Reader, root *os.Root) error {
 }
 
 // extractEntry creates an entry with its times, and preserves the times of its directory parent.
-func extractEntry(root *os.Root, parent int, header *tar.Header, contents io.Reader) error {
+func extractEntry(root *os.Root, parent int, header *tar.Header, contents io.Reader, ids userns.Range) error {
 	var parentStatus unix.Stat_t
 	if err := unix.Fstat(parent, &parentStatus); err != nil {
 		return err
@@ -177,10 +195,28 @@ func extractEntry(root *os.Root, parent int, header *tar.Header, contents io.Rea
 	if err := createEntry(root, parent, header, contents); err != nil {
 		return err
 	}
+	if ids != 0 {
+		if err := restoreOwner(parent, header, ids); err != nil {
+			return err
+		}
+	}
 	times := []unix.Timespec{unix.NsecToTimespec(header.AccessTime.UnixNano()), unix.NsecToTimespec(header.ModTime.UnixNano())}
 	return errors.Join(
 		unix.UtimesNanoAt(parent, path.Base(header.Name), times, unix.AT_SYMLINK_NOFOLLOW),
 		unix.UtimesNanoAt(parent, ".", []unix.Timespec{parentStatus.Atim, parentStatus.Mtim}, 0))
+}
+
+// restoreOwner sets the mode last, because chown clears the setuid and setgid bits.
+func restoreOwner(parent int, header *tar.Header, ids userns.Range) error {
+	if header.Typeflag == tar.TypeLink {
+		return nil // The first name has the attributes.
+	}
+	name := path.Base(header.Name)
+	userID, groupID := ids.ConvertToHost(uint32(header.Uid)), ids.ConvertToHost(uint32(header.Gid))
+	if err := unix.Fchownat(parent, name, int(userID), int(groupID), unix.AT_SYMLINK_NOFOLLOW); err != nil || header.Typeflag == tar.TypeSymlink {
+		return err
+	}
+	return unix.Fchmodat(parent, name, uint32(header.Mode), 0)
 }
 
 func createEntry(root *os.Root, parent int, header *tar.Header, contents io.Reader) error {
@@ -188,6 +224,17 @@ func createEntry(root *os.Root, parent int, header *tar.Header, contents io.Read
 	switch header.Typeflag {
 	case tar.TypeSymlink:
 		return root.Symlink(header.Linkname, name)
+	case tar.TypeLink:
+		return root.Link(header.Linkname, name)
+	case tar.TypeFifo:
+		fileType := uint32(unix.S_IFIFO)
+		if header.PAXRecords[socketRecord] != "" {
+			fileType = unix.S_IFSOCK
+		}
+		if err := unix.Mknodat(parent, path.Base(name), fileType, 0); err != nil {
+			return err
+		}
+		return unix.Fchmodat(parent, path.Base(name), uint32(mode.Perm()), 0)
 	case tar.TypeChar:
 		return unix.Mknodat(parent, path.Base(name), unix.S_IFCHR, 0)
 	case tar.TypeDir:

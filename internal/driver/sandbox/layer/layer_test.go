@@ -19,7 +19,7 @@ func TestUnchangedDirectoryIsEmptyStream(t *testing.T) {
 	require.NoError(t, err)
 	defer upper.Close()
 	var stream bytes.Buffer
-	require.NoError(t, Archive(&stream, upper, 0))
+	require.NoError(t, Archive(&stream, upper, 0, 0))
 	require.Zero(t, stream.Len())
 }
 
@@ -53,7 +53,7 @@ func archiveDirectory(t *testing.T, stream *bytes.Buffer, script string) error {
 	upper, err := os.OpenRoot(command.Dir)
 	require.NoError(t, err)
 	defer upper.Close()
-	return Archive(stream, upper, 1<<20)
+	return Archive(stream, upper, 1<<20, 0)
 }
 
 func TestLaterArchiveAppliesOverEarlierOne(t *testing.T) {
@@ -87,6 +87,15 @@ func TestMetadataSurvivesExtraction(t *testing.T) {
 	require.Equal(t, "value", string(value))
 }
 
-func TestHardLinkIsRefused(t *testing.T) {
-	require.ErrorContains(t, archiveDirectory(t, new(bytes.Buffer), "touch first; ln first second"), "a hard link")
+func TestHardLinksFIFOsAndSocketsSurviveExtraction(t *testing.T) {
+	var stream bytes.Buffer
+	require.NoError(t, archiveDirectory(t, &stream, `echo text > first; mkdir child; ln first child/second; mkfifo -m 662 fifo
+		/usr/bin/python3 -c 'import socket; socket.socket(socket.AF_UNIX).bind("socket")'; chmod 777 socket`))
+	directory := t.TempDir()
+	require.NoError(t, Extract(&stream, directory))
+	command := exec.Command("sh", "-ec", "echo more >> first; cat child/second; stat -c '%F %a' fifo socket")
+	command.Dir = directory
+	output, err := command.Output()
+	require.NoError(t, err)
+	require.Equal(t, "text\nmore\nfifo 662\nsocket 777\n", string(output))
 }

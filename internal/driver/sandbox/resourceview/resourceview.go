@@ -28,8 +28,9 @@ const (
 	possibleCPUsPath = "/sys/devices/system/cpu/possible"
 )
 
-// ProcFiles are the files of /proc that a sandbox replaces.
-var ProcFiles = []string{"cpuinfo", "meminfo", "stat"}
+// ProcFiles are the files of /proc that a sandbox replaces. The real locks
+// lists the open file description locks of every PID namespace.
+var ProcFiles = []string{"cpuinfo", "locks", "meminfo", "stat"}
 
 // copiedCPUFields are the fields of /proc/cpuinfo that do not depend on the number of CPUs.
 var copiedCPUFields = []string{"vendor_id", "cpu family", "model", "model name", "stepping", "cpu MHz", "cache size", "flags"}
@@ -102,6 +103,7 @@ func (h Host) FormatFiles(view View) map[string][]string {
 	formatLine := func(values ...any) []string { return []string{fmt.Sprintln(values...)} }
 	return map[string][]string{
 		ProcDirectory + "/cpuinfo":        cpuInfo,
+		ProcDirectory + "/locks":          nil,
 		ProcDirectory + "/meminfo":        {memoryInfo.String()},
 		ProcDirectory + "/stat":           {stat.String()},
 		possibleCPUsPath:                  {h.possibleCPUs},

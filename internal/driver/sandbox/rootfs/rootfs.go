@@ -26,10 +26,20 @@ const (
 	AppDirectory      = "/app"
 	ScratchDirectory  = "/tmp"
 	TerminalDirectory = "/dev/pts"
-	Hostname          = "cirrus"
+	// PlatformDirectory has the files that Cirrus provides, also to an image.
+	PlatformDirectory = "/etc/cirrus"
+	// ResolverPath is the target of /etc/resolv.conf. A mount of the file itself would miss its replacement.
+	ResolverPath = PlatformDirectory + "/resolv.conf"
+	// ImageDeviceDirectory is the /dev of an image, in which SharedMemoryDirectory is a mount point instead of a link.
+	ImageDeviceDirectory  = imagePrefix + "/dev"
+	SharedMemoryDirectory = "/dev/shm"
+	Hostname              = "cirrus"
 )
 
-var devices = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/urandom", "/dev/tty"}
+const imagePrefix = "/.image"
+
+// Devices are the host's devices that a sandbox has.
+var Devices = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/urandom", "/dev/tty"}
 
 var generatedFiles = map[string][]byte{
 	"/etc/passwd":        fmt.Appendf(nil, "root:x:0:0::/:/bin/false\napp:x:%[1]d:%[1]d::%s:/bin/sh\nnobody:x:65534:65534::/:/bin/false\n", userns.DefaultID, ScratchDirectory),
@@ -40,14 +50,15 @@ var generatedFiles = map[string][]byte{
 }
 
 var symlinks = map[string]string{
-	"/dev/fd":     "/proc/self/fd",
-	"/dev/ptmx":   "pts/ptmx",
-	"/dev/stdin":  "/proc/self/fd/0",
-	"/dev/stdout": "/proc/self/fd/1",
-	"/dev/stderr": "/proc/self/fd/2",
-	"/dev/random": "urandom", // the same generator since Linux 5.6
-	"/dev/shm":    ScratchDirectory,
-	"/var/tmp":    ScratchDirectory,
+	"/dev/fd":             "/proc/self/fd",
+	"/dev/ptmx":           "pts/ptmx",
+	"/dev/stdin":          "/proc/self/fd/0",
+	"/dev/stdout":         "/proc/self/fd/1",
+	"/dev/stderr":         "/proc/self/fd/2",
+	"/dev/random":         "urandom", // the same generator since Linux 5.6
+	"/etc/resolv.conf":    ResolverPath,
+	SharedMemoryDirectory: ScratchDirectory,
+	"/var/tmp":            ScratchDirectory,
 	// Packaged servers have these paths compiled in for pid files, logs and temporary files.
 	"/run":                  ScratchDirectory,
 	"/var/run":              ScratchDirectory,
@@ -68,7 +79,7 @@ var GeneratedTime = time.Unix(1, 0)
 // It reuses the entries of an earlier root, which no sandbox may still use, so it needs no free block for them.
 func Build(directory string, extraFiles map[string][]byte) (bindPaths []string, err error) {
 	root := &builder{directory: directory, addedPaths: map[string]bool{}}
-	for _, path := range []string{AppDirectory, ScratchDirectory, TerminalDirectory, "/proc"} {
+	for _, path := range []string{AppDirectory, ScratchDirectory, TerminalDirectory, PlatformDirectory, "/proc"} {
 		root.addDirectory(path)
 	}
 	for _, path := range systemfiles.Directories {
@@ -79,9 +90,10 @@ func Build(directory string, extraFiles map[string][]byte) (bindPaths []string, 
 			root.copyTree(path)
 		}
 	}
-	for _, path := range devices {
-		if !root.copyDevice(path) {
+	for _, path := range Devices {
+		if !root.copyDevice(path, path) || !root.copyDevice(path, imagePrefix+path) {
 			root.addFile(path, nil, GeneratedTime)
+			root.addFile(imagePrefix+path, nil, GeneratedTime)
 			bindPaths = append(bindPaths, path)
 		}
 	}
@@ -108,7 +120,12 @@ func Build(directory string, extraFiles map[string][]byte) (bindPaths []string, 
 	}
 	for path, target := range symlinks {
 		root.addSymlink(path, target)
+		if filepath.Dir(path) == "/dev" && path != SharedMemoryDirectory {
+			root.addSymlink(imagePrefix+path, target)
+		}
 	}
+	root.addDirectory(imagePrefix + SharedMemoryDirectory)
+	root.addDirectory(imagePrefix + TerminalDirectory)
 	root.removeStaleEntries("/")
 	if root.err != nil {
 		return nil, fmt.Errorf("build the sandbox root in %s: %w", directory, root.err)
@@ -187,12 +204,12 @@ func (b *builder) addSymlink(path, target string) {
 	}
 }
 
-// copyDevice creates a node for the host's device at path, which saves a mount in
+// copyDevice creates a node at path for the host's device at source, which saves a mount in
 // every sandbox. It returns false without CAP_MKNOD, or on a nodev filesystem.
-func (b *builder) copyDevice(path string) bool {
+func (b *builder) copyDevice(source, path string) bool {
 	location, existing := b.prepareEntry(path, unix.S_IFCHR)
 	var status unix.Stat_t
-	if unix.Stat(path, &status) != nil {
+	if unix.Stat(source, &status) != nil {
 		return false
 	}
 	if existing == nil || existing.Rdev != status.Rdev {

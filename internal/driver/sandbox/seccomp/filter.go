@@ -3,8 +3,8 @@
 // Package seccomp assembles the system call filter of a sandbox.
 //
 // The filter is installed before the sandbox is built and the app restored, so
-// it allows mount, setns, sethostname and clone with namespace flags. The kernel refuses
-// those to the app, which has no capability and cannot create a user namespace.
+// it allows mount, chroot, setns, sethostname and clone with namespace flags. The kernel refuses
+// those to the app, which has none of those capabilities and cannot create a user namespace.
 package seccomp
 
 import (
@@ -24,7 +24,7 @@ const highestReviewedCall = unix.SYS_FUTEX_REQUEUE
 
 // forbiddenCalls administer the machine or inspect other processes, and fail with EPERM.
 var forbiddenCalls = []uint32{
-	unix.SYS_ACCT, unix.SYS_BPF, unix.SYS_CHROOT, unix.SYS_CLOCK_SETTIME, unix.SYS_DELETE_MODULE,
+	unix.SYS_ACCT, unix.SYS_BPF, unix.SYS_CLOCK_SETTIME, unix.SYS_DELETE_MODULE,
 	unix.SYS_FANOTIFY_INIT, unix.SYS_FINIT_MODULE, unix.SYS_FSCONFIG, unix.SYS_FSMOUNT, unix.SYS_FSOPEN,
 	unix.SYS_FSPICK, unix.SYS_INIT_MODULE, unix.SYS_IOPERM, unix.SYS_IOPL, unix.SYS_KCMP,
 	unix.SYS_KEXEC_FILE_LOAD, unix.SYS_KEXEC_LOAD, unix.SYS_LOOKUP_DCOOKIE, unix.SYS_MIGRATE_PAGES,

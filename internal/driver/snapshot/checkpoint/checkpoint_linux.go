@@ -15,6 +15,7 @@ import (
 	"runtime"
 	"time"
 
+	"cirrus.example/cirrus/internal/driver/linux/userns"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
@@ -60,6 +61,10 @@ type Options struct {
 	// ScratchDirectories are paths in the sandbox whose contents are saved. They
 	// must exist and be empty at a restore.
 	ScratchDirectories []string
+	// HasOwnRoot means that no path in the sandbox is a file of the host.
+	HasOwnRoot bool
+	// IDs, unless it is zero, makes Save record the credentials of threads and the owners of files.
+	IDs userns.Range
 	// ResetsConnections saves each TCP connection as reset by its peer, instead of
 	// failing. It is for a user who asks for clones of an app that reconnects.
 	ResetsConnections bool
@@ -140,6 +145,7 @@ func Save(ctx context.Context, options Options) error {
 	defer runtime.UnlockOSThread()
 	s := &saver{
 		Options:       options,
+		state:         image.State{IsMultiUser: options.IDs != 0},
 		inodeByPath:   map[string]int{},
 		scratchInode:  map[procfs.FileID]int{},
 		unlinkedInode: map[procfs.FileID]int{},
@@ -184,7 +190,12 @@ func (s *saver) openSandbox() (err error) {
 	if s.rootPrefix, err = os.Readlink(procfs.FormatPath(s.InitPID, "root")); err != nil {
 		return err
 	}
-	if s.root, err = os.OpenRoot(procfs.FormatPath(s.InitPID, "root")); err != nil {
+	// Init keeps its root directory if the root process has changed to an image's. No process of the app can change it.
+	children, err := procfs.ListChildren(s.InitPID)
+	if err != nil {
+		return err
+	}
+	if s.root, err = os.OpenRoot(procfs.FormatPath(append(children, s.InitPID)[0], "root")); err != nil {
 		return err
 	}
 	s.writer, err = image.Create(s.Path, s.Key)

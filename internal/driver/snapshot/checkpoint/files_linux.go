@@ -134,6 +134,7 @@ func (s *saver) savePipe(index int) error {
 		_, _ = unix.Poll(request, 0) // A signal can interrupt it only if there is no event.
 		file.AwaitsWriter = file.Flags&(unix.O_ACCMODE|unix.O_PATH) == unix.O_RDONLY && request[0].Revents&unix.POLLHUP == 0
 	}
+	file.PipeOwner, file.PipeMode = convertOwner(s.IDs, open.status.Uid, open.status.Gid), open.status.Mode&permissionBits
 	for s.openFiles[file.Peer].id != open.id {
 		file.Peer++
 	}

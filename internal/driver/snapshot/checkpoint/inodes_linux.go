@@ -62,7 +62,7 @@ func (s *saver) internPath(sandboxPath string) int {
 // into a library, or offsets into an archive, and is meaningless with another version of it.
 func (s *saver) internMappedPath(sandboxPath string) int {
 	index := s.internPath(sandboxPath)
-	if inode := &s.state.Inodes[index]; inode.Kind == image.InodeExisting {
+	if inode := &s.state.Inodes[index]; inode.Kind == image.InodeExisting && !s.HasOwnRoot {
 		inside, insideErr := s.root.Lstat("." + sandboxPath)
 		outside, outsideErr := os.Lstat(sandboxPath)
 		if insideErr == nil && outsideErr == nil && inside.Mode().IsRegular() && inside.Size() == outside.Size() && inside.ModTime().Equal(outside.ModTime()) {
@@ -102,6 +102,11 @@ func (s *saver) saveDirectory(directory string) error {
 	return nil
 }
 
+func (s *saver) saveInodeAttributes(inode *image.Inode, status *syscall.Stat_t) {
+	inode.Mode, inode.Owner = status.Mode&permissionBits, convertOwner(s.IDs, status.Uid, status.Gid)
+	inode.ModTime, inode.AccessTime = status.Mtim.Nano(), status.Atim.Nano()
+}
+
 func (s *saver) saveEntry(entryPath string) error {
 	if len(s.state.Inodes) >= maxInodeCount || len(entryPath) >= unix.PathMax {
 		return newUnsupportedError("more than %d files, or a path of more than %d bytes,", maxInodeCount, unix.PathMax-1)
@@ -113,7 +118,7 @@ func (s *saver) saveEntry(entryPath string) error {
 	status := info.Sys().(*syscall.Stat_t)
 	index := s.internPath(entryPath)
 	inode := &s.state.Inodes[index]
-	inode.Mode, inode.ModTime, inode.AccessTime = status.Mode&permissionBits, status.Mtim.Nano(), status.Atim.Nano()
+	s.saveInodeAttributes(inode, status)
 	id := procfs.FileID{Device: status.Dev, Inode: status.Ino}
 	if first, found := s.scratchInode[id]; found && !info.IsDir() {
 		inode.Kind, inode.Target = image.InodeHardLink, s.state.Inodes[first].Path
@@ -197,7 +202,7 @@ func (s *saver) saveUnlinkedInode(file *os.File, sandboxPath string, status *uni
 	}
 	inode := image.Inode{
 		Kind: image.InodeUnlinked, Path: sandboxPath,
-		Mode: status.Mode & permissionBits, Size: uint64(status.Size),
+		Mode: status.Mode & permissionBits, Owner: convertOwner(s.IDs, status.Uid, status.Gid), Size: uint64(status.Size),
 		ModTime: status.Mtim.Nano(), AccessTime: status.Atim.Nano(),
 	}
 	if strings.HasPrefix(sandboxPath, "/memfd:") {

@@ -12,7 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
 
-// checkPathAccess rejects a path that a restore, which has the app's permissions, could not open again.
+// checkPathAccess rejects a path that a restore, which has the permissions of the app's only user or of its root, could not open again.
 func (s *saver) checkPathAccess(p *process) error {
 	accessByPath := map[string]uint64{p.WorkingDirectory: unix.X_OK}
 	if executable := &s.state.Inodes[p.Executable]; executable.Kind != image.InodeUnlinked {
@@ -44,7 +44,11 @@ func (s *saver) checkPathAccess(p *process) error {
 		}
 	}
 	for path, access := range accessByPath {
-		if _, err := p.injectPathCall(unix.SYS_ACCESS, path, access); errors.Is(err, unix.EACCES) || errors.Is(err, unix.ENOENT) {
+		_, err := p.injectPathCall(unix.SYS_ACCESS, path, access)
+		if s.state.IsMultiUser && errors.Is(err, unix.EACCES) {
+			continue
+		}
+		if errors.Is(err, unix.EACCES) || errors.Is(err, unix.ENOENT) {
 			return newUnsupportedError("the use of %q, which the app can no longer open,", path)
 		} else if err != nil {
 			return err

@@ -4,7 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
 	"path"
+	"strconv"
+	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -79,12 +82,12 @@ func (s *saver) saveUnixSocket(open *openFile, file *image.File) error {
 	case len(socket.Address) == unnamedSize:
 		socket.Address = nil
 	case socket.Address[unnamedSize] != 0: // not in the abstract namespace
-		if err := s.checkSocketPath(socket.Directory, unix.ByteSliceToString(socket.Address[unnamedSize:])); err != nil {
+		if err := s.saveSocketPath(socket.Directory, unix.ByteSliceToString(socket.Address[unnamedSize:])); err != nil {
 			return err
 		}
 	}
 	if peer := socket.PeerAddress; len(peer) > unnamedSize && peer[unnamedSize] != 0 { // of a datagram socket
-		if err := s.checkSocketPath(socket.Directory, unix.ByteSliceToString(peer[unnamedSize:])); err != nil {
+		if err := s.saveSocketPath(socket.Directory, unix.ByteSliceToString(peer[unnamedSize:])); err != nil {
 			return err
 		}
 	}
@@ -102,8 +105,9 @@ func (s *saver) saveUnixSocket(open *openFile, file *image.File) error {
 	return s.drainSocket(open, file)
 }
 
-// checkSocketPath fails unless the name that a socket was bound to, which a restore uses again, is still a socket.
-func (s *saver) checkSocketPath(directory, name string) error {
+// saveSocketPath fails unless the name that a socket was bound to, which a restore uses again, is still a socket.
+// It saves the attributes that a new bind resets.
+func (s *saver) saveSocketPath(directory, name string) error {
 	if !path.IsAbs(name) {
 		name = path.Join(directory, name)
 	}
@@ -112,14 +116,25 @@ func (s *saver) checkSocketPath(directory, name string) error {
 		return err
 	}
 	defer root.Close()
-	var status unix.Stat_t
+	unsupported := newUnsupportedError("a Unix socket whose path %q was renamed or deleted", name)
 	// Unlike os.Root, RESOLVE_IN_ROOT follows absolute links such as /dev/shm.
 	descriptor, err := unix.Openat2(int(root.Fd()), name, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT})
-	if err == nil {
-		err = errors.Join(unix.Fstat(descriptor, &status), unix.Close(descriptor))
+	if err != nil {
+		return unsupported
 	}
-	if err != nil || status.Mode&unix.S_IFMT != unix.S_IFSOCK {
-		return newUnsupportedError("a Unix socket whose path %q was renamed or deleted", name)
+	defer unix.Close(descriptor)
+	var status syscall.Stat_t
+	if syscall.Fstat(descriptor, &status) != nil || status.Mode&unix.S_IFMT != unix.S_IFSOCK {
+		return unsupported
+	}
+	resolved, _, err := s.readPathLink(os.Getpid(), "fd/"+strconv.Itoa(descriptor))
+	if err != nil {
+		return err
+	}
+	index := s.internPath(resolved)
+	if inode := &s.state.Inodes[index]; inode.Kind == image.InodeExisting {
+		inode.Kind = image.InodeBoundSocket
+		s.saveInodeAttributes(inode, &status)
 	}
 	return nil
 }

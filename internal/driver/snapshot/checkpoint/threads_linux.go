@@ -73,6 +73,13 @@ func (s *saver) saveThread(p *process, traced *tracee.Thread, thread *image.Thre
 	}
 	thread.ID, thread.Name, thread.Nice = status.GetInt("NSpid"), strings.TrimSuffix(name, "\n"), int(stat.Numbers[niceField])
 
+	if s.state.IsMultiUser {
+		var err error
+		if thread.Credentials, err = p.readCredentials(traced, status, s.IDs); err != nil {
+			return err
+		}
+	}
+
 	var listSize uint64
 	if _, _, errno := unix.Syscall(unix.SYS_GET_ROBUST_LIST, uintptr(traced.ID), uintptr(unsafe.Pointer(&thread.RobustList)), uintptr(unsafe.Pointer(&listSize))); errno != 0 {
 		return fmt.Errorf("get_robust_list of thread %d: %w", thread.ID, errno)

@@ -8,7 +8,7 @@ import (
 // InodeKind tells how a restore obtains an Inode.
 type InodeKind uint8
 
-// The kinds of inode. A restore creates all but the first two and the last.
+// The kinds of inode. A restore creates all but the first two and the last two.
 const (
 	InodeExisting InodeKind = iota // provided by the sandbox
 	InodeHost                      // a system file, whose Size and ModTime must be unchanged
@@ -19,7 +19,8 @@ const (
 	InodeFIFO
 	InodeSocket
 	InodeUnlinked    // a deleted file, a memfd or shared anonymous memory
-	InodeScratchRoot // a scratch directory itself, which gets only its mode and times
+	InodeScratchRoot // a scratch directory itself, which gets only its attributes
+	InodeBoundSocket // a socket outside the scratch directories, which gets its attributes again after bind
 )
 
 // Inode is a file system object that the app has open, has mapped, or created in
@@ -29,6 +30,7 @@ type Inode struct {
 	Path       string
 	Target     string // of a link, or the directory of a file from O_TMPFILE
 	Mode       uint32
+	Owner      Owner
 	Size       uint64
 	ModTime    int64 // nanoseconds since the Unix epoch
 	AccessTime int64
@@ -95,6 +97,9 @@ type File struct {
 	SignalOwner int
 	// AwaitsWriter is set for the read end of a FIFO that does not report POLLHUP.
 	AwaitsWriter bool
+	// PipeOwner and PipeMode decide who can reopen a FilePipe through /proc.
+	PipeOwner Owner
+	PipeMode  uint32
 
 	Number     int
 	Inode      int

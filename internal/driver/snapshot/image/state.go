@@ -32,6 +32,8 @@ type State struct {
 	Listener  int     // index into Files of the socket that receives requests
 	Patches   []Patch
 	LastPID   int // the ID that the namespace assigned last
+	// IsMultiUser means that the state has Credentials and Owners. Otherwise all are zero, and a restore keeps the stub's IDs.
+	IsMultiUser bool
 }
 
 // Patch is a write to an app's memory that every restore applies before the app
@@ -122,6 +124,7 @@ type Timer struct {
 type Thread struct {
 	ID                int
 	Name              string
+	Credentials       Credentials
 	Registers         Registers
 	ExtendedState     []byte // XSAVE area in standard format
 	SignalMask        uint64

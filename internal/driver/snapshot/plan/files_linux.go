@@ -146,6 +146,10 @@ func (c *compiler) createPipe(first int) {
 	reader, writer := ends.Load(), ends.Add(4).Load()
 	c.Call("pipe2", unix.SYS_PIPE2, ends, 0)
 	c.fillPipe(writer, &c.state.Files[first])
+	c.restoreOwner("set the owner of a pipe", unix.SYS_FCHOWN, writer, c.state.Files[first].PipeOwner)
+	if c.state.IsMultiUser {
+		c.Call("set the mode of a pipe", unix.SYS_FCHMOD, writer, c.state.Files[first].PipeMode)
+	}
 	unused := map[int]syscallvm.Value{unix.O_RDONLY: reader, unix.O_WRONLY: writer}
 	for index := first; index < len(c.state.Files); index++ {
 		file := &c.state.Files[index]

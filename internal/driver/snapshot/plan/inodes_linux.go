@@ -48,6 +48,7 @@ func (c *compiler) createInodes() {
 			}
 			descriptor := c.createUnlinkedFile(description, inode)
 			c.writeContent(description, descriptor, inode)
+			c.restoreOwner(description, unix.SYS_FCHOWN, descriptor, inode.Owner)
 			// Each description is reopened through /proc, which needs the owner's access.
 			c.Call(description, unix.SYS_FCHMOD, descriptor, inode.Mode|0o600)
 			if inode.Seals != 0 { // F_SEAL_EXEC forbids a later change of the mode.
@@ -80,6 +81,7 @@ func (c *compiler) createDeletedExecutable(description string, index int) {
 	}
 	writer := c.CallResult(description, unix.SYS_OPEN, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, 0o600)
 	c.writeContent(description, writer, inode)
+	c.restoreOwner(description, unix.SYS_FCHOWN, writer, inode.Owner)
 	c.Call(description, unix.SYS_FCHMOD, writer, inode.Mode)
 	c.Call(description, unix.SYS_UTIMENSAT, writer, 0, c.encodeFileTimes(inode), 0)
 	c.closeDescriptor(writer) // A file that is open for writing cannot be executed.
@@ -93,10 +95,12 @@ func (c *compiler) restoreInodeAttributes() {
 	for index, inode := range slices.Backward(c.state.Inodes) {
 		description := fmt.Sprintf("set the attributes of %q", inode.Path)
 		switch inode.Kind {
-		case image.InodeScratchRoot, image.InodeDirectory, image.InodeRegular, image.InodeFIFO, image.InodeSocket:
-			c.Call(description, unix.SYS_CHMOD, inode.Path, inode.Mode)
-			fallthrough
-		case image.InodeSymlink:
+		case image.InodeScratchRoot, image.InodeDirectory, image.InodeRegular, image.InodeFIFO, image.InodeSocket,
+			image.InodeBoundSocket, image.InodeSymlink:
+			c.restoreOwner(description, unix.SYS_LCHOWN, inode.Path, inode.Owner)
+			if inode.Kind != image.InodeSymlink {
+				c.Call(description, unix.SYS_CHMOD, inode.Path, inode.Mode)
+			}
 			c.Call(description, unix.SYS_UTIMENSAT, unix.AT_FDCWD, inode.Path, c.encodeFileTimes(&inode), unix.AT_SYMLINK_NOFOLLOW)
 		case image.InodeUnlinked:
 			// A mapped file keeps the access that createInodes added, because each process reopens it later.

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"cirrus.example/cirrus/internal/driver/linux/userns"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
@@ -98,6 +99,7 @@ type compiler struct {
 	hasTaskFiles   bool // see image.File.BelongsToTask
 	stages         image.Stages
 	stageByPID     map[int]int
+	rootIdentity   image.Identity // of the root process
 }
 
 // Compile returns the program for a valid state. The result depends only on the
@@ -158,6 +160,7 @@ func AddRootFork(program *syscallvm.Program) {
 	// The app has init's uid, and must not reach its memory or descriptors.
 	c.Call("make init non-dumpable", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)
 	c.Call("leave the working directory", unix.SYS_CHDIR, "/")
+	userns.AddDropRootCapabilities(program)
 	c.setCapabilities(0)
 	c.setFlag(initUnprivileged, futexShared)
 	c.ReapUntil(image.RootPID)
@@ -167,8 +170,8 @@ func AddRootFork(program *syscallvm.Program) {
 
 // compileStart adds what the root process does for the whole tree.
 func (c *compiler) compileStart() {
-	// Paths come from the app, so they are opened with no more access than it had.
-	c.setCapabilities(1 << unix.CAP_CHECKPOINT_RESTORE)
+	root := slices.IndexFunc(c.state.Processes, func(process image.Process) bool { return process.PID == image.RootPID })
+	c.limitPrivileges(&c.state.Processes[root])
 	// Otherwise a new process would at once get the pid of one that just exited.
 	lastPID := strconv.Itoa(c.state.LastPID)
 	c.Call("set ns_last_pid", unix.SYS_WRITE, LastPIDDescriptor, lastPID, len(lastPID))
@@ -187,15 +190,7 @@ func (c *compiler) compileStart() {
 	c.createInodes()
 	c.createFiles()
 	c.restoreInodeAttributes()
-	root := slices.IndexFunc(c.state.Processes, func(process image.Process) bool { return process.PID == image.RootPID })
 	c.Jump(c.entryPoints[&c.state.Processes[root]])
-}
-
-// setCapabilities sets the calling thread's effective and permitted sets, and
-// clears its inheritable and ambient sets.
-func (c *compiler) setCapabilities(set uint64) {
-	low, high := set&math.MaxUint32, set>>32
-	c.Call("drop capabilities", unix.SYS_CAPSET, c.Words(unix.LINUX_CAPABILITY_VERSION_3), c.Words(low|low<<32, high<<32, high))
 }
 
 func (c *compiler) closeDescriptors(first, last int) {

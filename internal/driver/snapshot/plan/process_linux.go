@@ -66,6 +66,7 @@ func (c *compiler) compileProcess(process *image.Process) {
 		c.exitWithStatus(process.PID, unix.WaitStatus(process.WaitStatus))
 		return
 	}
+	c.restoreProcessIdentity(process)
 	c.restoreAttributes(process)
 	c.publishCPUTimes(process)
 

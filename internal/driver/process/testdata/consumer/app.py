@@ -30,7 +30,7 @@ def exit_gracefully(*_):
 
 
 if "unsupported" in options:
-    os.mkfifo("queue")
+    terminal = os.openpty()
 signal.signal(signal.SIGTERM, exit_gracefully)
 send_event("start")
 if "never-ready" in options:

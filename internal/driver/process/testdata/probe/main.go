@@ -39,6 +39,13 @@ var operations = map[string]func(argument string) (any, error){
 		_, _, errno := syscall.Syscall(number, first, second, third)
 		return int(errno), nil
 	},
+	"/lock": func(path string) (any, error) {
+		descriptor, err := syscall.Open(path, syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+		if err != nil {
+			return "", err
+		}
+		return "locked", syscall.Flock(descriptor, syscall.LOCK_EX|syscall.LOCK_NB)
+	},
 	"/read-cpu-time": func(argument string) (any, error) {
 		goroutineCount, err := strconv.Atoi(argument)
 		var readers sync.WaitGroup
