@@ -67,7 +67,7 @@ func (c *controller) newComponents(ctx context.Context, s *store.Store) (_ *publ
 		Deployer:     deployer,
 		Domains:      domains.NewRegistry(s, c.credentials.DataKey, deployer.PushRecord),
 		Hosts:        hosts,
-		Members:      nodes.New(s, nodes.Config{Identity: c.config.Identity, ListPeers: c.member.ListPeerAddresses, CheckRegistration: announcer.CheckRegistration, ListFailedRebuilds: hosts.ListFailedRebuilds, IsUpgradeComplete: c.member.IsUpgradeComplete, Metrics: c.metrics}),
+		Members:      nodes.New(s, nodes.Config{Identity: c.config.Identity, ListPeers: c.member.ListPeerAddresses, CheckRegistration: announcer.CheckRegistration, ListFailedRebuilds: hosts.ListFailedRebuilds, CountRouterSessions: hosts.CountRouterSessions, IsUpgradeComplete: c.member.IsUpgradeComplete, Metrics: c.metrics}),
 		Quorum:       c.member,
 		Repository:   artifacts,
 		Usage:        ledger,

@@ -4,33 +4,40 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+	"cirrus.example/cirrus/internal/controller/controllertest"
 	"cirrus.example/cirrus/test/harness"
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
-// Like a host of an earlier release, controllertest.Host does not implement ListFailedRebuilds.
 func TestRemovalIsRefusedIfAllSuccessorsRunAnEarlierRelease(t *testing.T) {
-	c := startCluster(t, clusterOptions{hostCount: 2})
+	var queryCount atomic.Int64
+	var isUpgraded atomic.Bool
+	c := startCluster(t, clusterOptions{hostCount: 2, hooks: controllertest.Hooks{OnListFailedRebuilds: func() error {
+		if queryCount.Add(1); isUpgraded.Load() {
+			return nil
+		}
+		return connect.NewError(connect.CodeUnimplemented, errors.New("a host of an earlier release"))
+	}}})
 	c.deployApp("web", "one")
 	c.waitForReplicas("web", 2)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	result := make(chan error, 1)
-	go func() { result <- getError(c.api.RemoveNode(ctx, &cirrusv1.RemoveNodeRequest{Name: "host-0"})) }()
-	var violation error
-	harness.WaitUntil(t, "the removal begins or is refused", func() bool {
+	initialCount := queryCount.Load()
+	go func() { _ = getError(c.api.RemoveNode(ctx, &cirrusv1.RemoveNodeRequest{Name: "host-0"})) }()
+	hasBegun := func() bool {
 		response, _ := c.api.ListNodes(ctx, &cirrusv1.ListNodesRequest{})
-		if slices.ContainsFunc(response.GetNodes(), (*cirrusv1.Node).GetDraining) {
-			violation = errors.New("host-0 is being removed, although no successor has confirmed that it can start web")
-		}
-		return violation != nil || len(result) > 0
-	})
-	knownbug.Expect(t, "a removal misses the failed rebuilds of a successor that runs an earlier release", violation)
+		return slices.ContainsFunc(response.GetNodes(), (*cirrusv1.Node).GetDraining)
+	}
+	harness.WaitUntil(t, "both hosts were asked three times", func() bool { return queryCount.Load() >= initialCount+6 || hasBegun() })
+	require.False(t, hasBegun(), "no successor has confirmed that it can start web")
+	isUpgraded.Store(true)
+	harness.WaitUntil(t, "the removal begins", hasBegun)
 }
 
 func TestRepeatedDrainAndRemovalFailAfterACancellation(t *testing.T) {

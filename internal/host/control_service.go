@@ -183,6 +183,13 @@ func sendLog(ctx context.Context, readLog func(naming.ServiceIdentity) ([]logs.E
 	}
 }
 
+func (s *controlService) CountRouterSessions(
+	ctx context.Context, request *connect.Request[hostv1.CountRouterSessionsRequest],
+) (*connect.Response[hostv1.CountRouterSessionsResponse], error) {
+	count, err := s.forwarder.CountSessions(ctx, request.Msg.RouterName)
+	return connect.NewResponse(&hostv1.CountRouterSessionsResponse{SessionCount: uint32(count)}), err
+}
+
 func (s *controlService) ListFailedRebuilds(context.Context, *connect.Request[hostv1.ListFailedRebuildsRequest]) (*connect.Response[hostv1.ListFailedRebuildsResponse], error) {
 	if s.hasLoadedRecords.Load() && !s.provisioner.HasPendingFirstAttempts() {
 		s.hasTriedServices.Store(true)

@@ -255,12 +255,8 @@ func (d *Detector) computeRouterState(router *trackedNode, now time.Time) State 
 	return router.State
 }
 
-// isRouterRemovalDue decides by silence, because no witness observes a router. Hosts close
-// the sessions of a Removed router, so DeathDelay protects the streams of one that is only paused.
+// isRouterRemovalDue needs DeclaredGone: a silent router may still have streams, and hosts close the sessions of a
+// Removed one. A router that has begun its drain also gets DeathDelay to end them.
 func (d *Detector) isRouterRemovalDue(router *trackedNode, now time.Time) bool {
-	hasDelayElapsed := now.Sub(router.silentSince) >= d.timing.DeathDelay()
-	if router.Phase == Stopping {
-		return router.DeclaredGone && hasDelayElapsed
-	}
-	return router.DeclaredGone || (router.RemovalRequested && hasDelayElapsed)
+	return router.DeclaredGone && (router.Phase != Stopping || now.Sub(router.silentSince) >= d.timing.DeathDelay())
 }

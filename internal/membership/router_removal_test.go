@@ -58,8 +58,9 @@ func TestRemovedRouterBlocksTheSlotCountOfHostThatMissedTheRemoval(t *testing.T)
 	host, router := c.hosts[0], c.routers[0]
 	host.requests = []*testRequest{{router: router}}
 	c.blockLinks(controllerName, host.Name, router.Name)
-	c.requestRemoval(router)
+	c.forceRemoval(router)
 	c.runFor(2 * time.Minute)
+	require.Equal(t, Removed, c.records[router.Name].State)
 	require.Len(t, host.requests, 1)
 	require.False(t, c.records[host.Name].OpenRequestsKnown)
 }
@@ -93,15 +94,13 @@ func TestUnregisteredRouterBlocksTheSlotCount(t *testing.T) {
 	require.Empty(t, c.waitForReports(host, 5*time.Second))
 }
 
-func TestSilentRouterIsRemovedOnlyAfterTheDeathDelay(t *testing.T) {
+func TestSilentRouterIsRemovedOnlyOnceItIsDeclaredGone(t *testing.T) {
 	c := newTestCluster(t, 1, 3, 3)
-	recent, earlier := c.routers[0], c.routers[1]
-	c.killProcess(recent)
-	c.killProcess(earlier)
-	c.requestRemoval(recent)
-	c.runFor(25 * time.Second)
-	require.Equal(t, Suspect, c.records[recent.Name].State)
-	c.waitForState(recent, Removed, 20*time.Second)
-	c.requestRemoval(earlier)
-	c.waitForState(earlier, Removed, 2*time.Second)
+	router := c.routers[0]
+	c.killProcess(router)
+	c.requestRemoval(router)
+	c.runFor(5 * time.Minute)
+	require.Equal(t, Suspect, c.records[router.Name].State)
+	c.forceRemoval(router)
+	c.waitForState(router, Removed, 2*time.Second)
 }

@@ -1,16 +1,13 @@
 package membership
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 // The host cannot distinguish this from a partition whose other side declares it dead and reuses its slots.
-func TestStreamSurvivesLossOfControllersAndHalfOfTheWitnesses(t *testing.T) {
+func TestHostWithoutAnyMajorityEndsItsStreams(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 2)
 	host := c.hosts[0]
 	host.requests = []*testRequest{{router: c.routers[0]}}
@@ -20,9 +17,5 @@ func TestStreamSurvivesLossOfControllersAndHalfOfTheWitnesses(t *testing.T) {
 
 	c.killProcess(c.routers[1])
 	c.runFor(2 * c.timing.SurvivalTimeout)
-	var violation error
-	if len(host.requests) == 0 {
-		violation = errors.New("the survival deadline ended the stream")
-	}
-	knownbug.Expect(t, "a stream is cut without a controller majority and a witness majority", violation)
+	require.Empty(t, host.requests, "the cap needs the survival deadline to end the stream")
 }

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -15,8 +16,10 @@ import (
 )
 
 const (
-	maxFeedAge         = 2 * clusterclient.HeartbeatInterval
-	domainCheckTimeout = time.Second
+	maxFeedAge = 2 * clusterclient.HeartbeatInterval
+	// confirmationTimeout bounds a handshake's wait for the answer of a controller or a host.
+	confirmationTimeout = 10 * time.Second
+	hostCallTimeout     = 2 * time.Second
 	// feedWaitTimeout covers the follower's failover from a silent controller, which starts 1 s after maxFeedAge.
 	feedWaitTimeout   = 3 * time.Second
 	tablePollInterval = 100 * time.Millisecond
@@ -25,24 +28,52 @@ const (
 // domainChecker verifies the table's custom domains with hosts while the feed is interrupted.
 // It is safe for concurrent use.
 type domainChecker struct {
-	table           *routing.Table
-	hosts           *hostClients
-	lastMessageTime atomic.Pointer[time.Time]
+	table *routing.Table
+	hosts *hostClients
+	// getAppliedRevision returns the store revision that table has.
+	getAppliedRevision func() int64
+	lastMessage        atomic.Pointer[feedMessage]
 }
 
-func (c *domainChecker) recordFeedMessage(*clusterv1.FeedUpdate) {
-	c.lastMessageTime.Store(new(time.Now()))
+type feedMessage struct {
+	storeRevision                    int64
+	arrivalTime, previousArrivalTime time.Time
 }
 
-// refreshDomain returns domain unless a host reports its removal. It may have been added again since,
-// so the result is then the table's next entry for the name, or nil after feedWaitTimeout.
-func (c *domainChecker) refreshDomain(ctx context.Context, domain *routing.Domain) *routing.Domain {
-	if !c.isDomainRemoved(ctx, domain) {
-		return domain
+// recordFeedMessage precedes the application of message to the table. Calls do not overlap.
+func (c *domainChecker) recordFeedMessage(message *clusterv1.FeedUpdate) {
+	current := &feedMessage{storeRevision: message.StoreRevision, arrivalTime: time.Now()}
+	if previous := c.lastMessage.Load(); previous != nil {
+		current.previousArrivalTime = previous.arrivalTime
 	}
-	ctx, cancel := context.WithTimeout(ctx, feedWaitTimeout)
-	defer cancel()
-	return c.waitForReplacement(ctx, domain)
+	c.lastMessage.Store(current)
+}
+
+func (c *domainChecker) isTableCurrent() bool {
+	message := c.lastMessage.Load()
+	return message != nil && (time.Since(message.previousArrivalTime) < maxFeedAge ||
+		time.Since(message.arrivalTime) < maxFeedAge && c.getAppliedRevision() >= message.storeRevision)
+}
+
+// refreshDomain returns the entry of domain that a controller or a host has confirmed, or nil if it was removed.
+// A domain whose removal a host reports may have been added again, so it then waits for the table's next entry.
+func (c *domainChecker) refreshDomain(ctx context.Context, domain *routing.Domain) (*routing.Domain, error) {
+	name := domain.GetRoute().Domain
+	for deadline := time.Now().Add(confirmationTimeout); !c.isTableCurrent(); time.Sleep(tablePollInterval) {
+		if ctx.Err() != nil || time.Now().After(deadline) {
+			return nil, fmt.Errorf("no controller or host has confirmed that domain %q still has its certificate", name)
+		}
+		switch answer := c.askReplicas(ctx, domain); {
+		case answer == nil:
+		case !answer.IsRemoved:
+			return domain, nil
+		default:
+			ctx, cancel := context.WithTimeout(ctx, feedWaitTimeout)
+			defer cancel()
+			return c.waitForReplacement(ctx, domain), nil
+		}
+	}
+	return c.table.GetDomain(name), nil
 }
 
 func (c *domainChecker) waitForReplacement(ctx context.Context, domain *routing.Domain) *routing.Domain {
@@ -55,13 +86,9 @@ func (c *domainChecker) waitForReplacement(ctx context.Context, domain *routing.
 	return nil
 }
 
-// isDomainRemoved reports whether its service has lost domain, according to the first replica that answers.
-// Without an answer it returns false: a host of an earlier release lacks the call, but serves the domain.
-func (c *domainChecker) isDomainRemoved(ctx context.Context, domain *routing.Domain) bool {
-	if messageTime := c.lastMessageTime.Load(); messageTime != nil && time.Since(*messageTime) < maxFeedAge {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, domainCheckTimeout)
+// askReplicas returns the first answer of a replica of the domain's service, or nil.
+func (c *domainChecker) askReplicas(ctx context.Context, domain *routing.Domain) *hostv1.CheckDomainResponse {
+	ctx, cancel := context.WithTimeout(ctx, hostCallTimeout)
 	defer cancel()
 	route := domain.GetRoute()
 	request := &hostv1.CheckDomainRequest{Name: route.Domain, ServiceKey: route.Service, StoreRevision: domain.StoreRevision}
@@ -75,8 +102,8 @@ func (c *domainChecker) isDomainRemoved(ctx context.Context, domain *routing.Dom
 	}
 	for range replicas {
 		if response := <-responses; response != nil {
-			return response.Msg.IsRemoved
+			return response.Msg
 		}
 	}
-	return false
+	return nil
 }

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,5 +27,25 @@ func TestWaitForReplacementReturnsTheNextEntry(t *testing.T) {
 		current := checker.waitForReplacement(ctx, checker.table.GetDomain("shop.test"))
 		require.Equal(t, "current", current.GetRoute().Service)
 		require.Nil(t, checker.waitForReplacement(ctx, current))
+	})
+}
+
+func TestDomainNeedsAMessageThatTheTableHasApplied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var appliedRevision atomic.Int64
+		checker := &domainChecker{table: &routing.Table{}, getAppliedRevision: appliedRevision.Load}
+		checker.table.Apply(&clusterclient.Update{Domains: []*clusterv1.DomainRecord{{Name: "shop.test", ServiceKey: "previous"}}})
+		stored := checker.table.GetDomain("shop.test")
+		_, err := checker.refreshDomain(t.Context(), stored)
+		require.ErrorContains(t, err, "no controller or host has confirmed")
+
+		checker.recordFeedMessage(&clusterv1.FeedUpdate{StoreRevision: 7})
+		time.AfterFunc(time.Second, func() {
+			checker.table.Apply(&clusterclient.Update{Domains: []*clusterv1.DomainRecord{{Name: "shop.test", Deleted: true}}})
+			appliedRevision.Store(7)
+		})
+		current, err := checker.refreshDomain(t.Context(), stored)
+		require.NoError(t, err)
+		require.Nil(t, current)
 	})
 }

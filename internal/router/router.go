@@ -193,6 +193,7 @@ func (r *router) runTasks(ctx context.Context, listeners ingress.Listeners, clus
 		close(shutdown)
 	})()
 	follower := r.newFollower() // The agent and the witness need the cluster ID of the stored table.
+	r.domains.getAppliedRevision = follower.GetRevision
 	mux := http.NewServeMux()
 	r.witness.Register(mux)
 	r.controllers.RegisterRecoveryServices(mux, pki.RoleRouter)

@@ -2,7 +2,6 @@ package protocols
 
 import (
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -17,7 +16,6 @@ import (
 	"cirrus.example/cirrus/internal/cli/dev/clusterfile"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/test/harness"
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 // waitForStatus waits until curl prints expectedStatus, since routers learn of domains asynchronously.
@@ -122,11 +120,9 @@ func TestStaleRouterWithoutHostsPresentsNoRemovedCertificate(t *testing.T) {
 		t.Cleanup(func() { cluster.SignalNode(node.Name, syscall.SIGCONT) })
 	}
 	restartRouter(t, cluster, router)
-	var violation error
-	if !isCertificateSelfSigned(t, router, "removed.test") {
-		violation = errors.New("the router presented the supplied certificate of removed.test")
-	}
-	knownbug.Expect(t, "a router that reaches no controller or host presents a removed certificate", violation)
+	harness.WaitUntil(t, "the router serves another name", func() bool { return isCertificateSelfSigned(t, router, "unknown.test") })
+	_, err := tls.Dial("tcp", router.TLSAddress, &tls.Config{ServerName: "removed.test", InsecureSkipVerify: true})
+	require.Error(t, err, "the router presented a certificate that nothing has confirmed")
 }
 
 func TestACMECertificateIsSharedAndSurvivesARestartWithoutControllers(t *testing.T) {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/membership"
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 // The fault begins before the router learns of the request, while its record is Active or already Suspect.
@@ -54,7 +52,7 @@ func TestRemovalOfCrashedRouterEndsAndKeepsTheCap(t *testing.T) {
 	removed := streams[0].router
 	removed.crash()
 	record := *s.store.current.findNode(removed.name)
-	record.RequestRemoval(false)
+	record.RequestRemoval(true)
 	s.store.swapNode(record)
 	s.waitUntil(time.Minute, func() bool { return s.store.current.findNode(removed.name).State == membership.Removed })
 	require.Len(t, s.openStreams(2), 1)
@@ -76,11 +74,7 @@ func TestRemovalOfPartitionedRouterKeepsItsStream(t *testing.T) {
 	record.RequestRemoval(false)
 	s.store.swapNode(record)
 	s.runFor(time.Minute)
-	var violation error
-	if !streams[0].stream.isOpenInApp {
-		violation = errors.New("the host closed the stream")
-	}
-	knownbug.Expect(t, "a removal without --force cuts the streams of a router that cannot reach the controllers", violation)
+	s.requireOpen(streams)
 	unblock()
 	removed.crash()
 	removed.eraseDisk()

@@ -25,6 +25,94 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type CountRouterSessionsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RouterName    string                 `protobuf:"bytes,1,opt,name=router_name,json=routerName,proto3" json:"router_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountRouterSessionsRequest) Reset() {
+	*x = CountRouterSessionsRequest{}
+	mi := &file_host_v1_host_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountRouterSessionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountRouterSessionsRequest) ProtoMessage() {}
+
+func (x *CountRouterSessionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_host_v1_host_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountRouterSessionsRequest.ProtoReflect.Descriptor instead.
+func (*CountRouterSessionsRequest) Descriptor() ([]byte, []int) {
+	return file_host_v1_host_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *CountRouterSessionsRequest) GetRouterName() string {
+	if x != nil {
+		return x.RouterName
+	}
+	return ""
+}
+
+type CountRouterSessionsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SessionCount  uint32                 `protobuf:"varint,1,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountRouterSessionsResponse) Reset() {
+	*x = CountRouterSessionsResponse{}
+	mi := &file_host_v1_host_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountRouterSessionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountRouterSessionsResponse) ProtoMessage() {}
+
+func (x *CountRouterSessionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_host_v1_host_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountRouterSessionsResponse.ProtoReflect.Descriptor instead.
+func (*CountRouterSessionsResponse) Descriptor() ([]byte, []int) {
+	return file_host_v1_host_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CountRouterSessionsResponse) GetSessionCount() uint32 {
+	if x != nil {
+		return x.SessionCount
+	}
+	return 0
+}
+
 // CheckDomainRequest has fields of the router's cirrus.cluster.v1.DomainRecord.
 type CheckDomainRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -37,7 +125,7 @@ type CheckDomainRequest struct {
 
 func (x *CheckDomainRequest) Reset() {
 	*x = CheckDomainRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[0]
+	mi := &file_host_v1_host_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -49,7 +137,7 @@ func (x *CheckDomainRequest) String() string {
 func (*CheckDomainRequest) ProtoMessage() {}
 
 func (x *CheckDomainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[0]
+	mi := &file_host_v1_host_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -62,7 +150,7 @@ func (x *CheckDomainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckDomainRequest.ProtoReflect.Descriptor instead.
 func (*CheckDomainRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{0}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CheckDomainRequest) GetName() string {
@@ -96,7 +184,7 @@ type CheckDomainResponse struct {
 
 func (x *CheckDomainResponse) Reset() {
 	*x = CheckDomainResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[1]
+	mi := &file_host_v1_host_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -108,7 +196,7 @@ func (x *CheckDomainResponse) String() string {
 func (*CheckDomainResponse) ProtoMessage() {}
 
 func (x *CheckDomainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[1]
+	mi := &file_host_v1_host_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -121,7 +209,7 @@ func (x *CheckDomainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckDomainResponse.ProtoReflect.Descriptor instead.
 func (*CheckDomainResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{1}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CheckDomainResponse) GetIsRemoved() bool {
@@ -177,7 +265,7 @@ type BootSpec struct {
 
 func (x *BootSpec) Reset() {
 	*x = BootSpec{}
-	mi := &file_host_v1_host_proto_msgTypes[2]
+	mi := &file_host_v1_host_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -189,7 +277,7 @@ func (x *BootSpec) String() string {
 func (*BootSpec) ProtoMessage() {}
 
 func (x *BootSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[2]
+	mi := &file_host_v1_host_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -202,7 +290,7 @@ func (x *BootSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootSpec.ProtoReflect.Descriptor instead.
 func (*BootSpec) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{2}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BootSpec) GetSnapshotKey() string {
@@ -365,7 +453,7 @@ type StartDecision struct {
 
 func (x *StartDecision) Reset() {
 	*x = StartDecision{}
-	mi := &file_host_v1_host_proto_msgTypes[3]
+	mi := &file_host_v1_host_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +465,7 @@ func (x *StartDecision) String() string {
 func (*StartDecision) ProtoMessage() {}
 
 func (x *StartDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[3]
+	mi := &file_host_v1_host_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +478,7 @@ func (x *StartDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDecision.ProtoReflect.Descriptor instead.
 func (*StartDecision) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{3}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StartDecision) GetMode() string {
@@ -448,7 +536,7 @@ type Suspension struct {
 
 func (x *Suspension) Reset() {
 	*x = Suspension{}
-	mi := &file_host_v1_host_proto_msgTypes[4]
+	mi := &file_host_v1_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +548,7 @@ func (x *Suspension) String() string {
 func (*Suspension) ProtoMessage() {}
 
 func (x *Suspension) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[4]
+	mi := &file_host_v1_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +561,7 @@ func (x *Suspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
 func (*Suspension) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{4}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Suspension) GetIsSuspended() bool {
@@ -515,7 +603,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_host_v1_host_proto_msgTypes[5]
+	mi := &file_host_v1_host_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +615,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[5]
+	mi := &file_host_v1_host_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +628,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{5}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Peer) GetName() string {
@@ -575,7 +663,7 @@ type BuildSnapshotRequest struct {
 
 func (x *BuildSnapshotRequest) Reset() {
 	*x = BuildSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[6]
+	mi := &file_host_v1_host_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +675,7 @@ func (x *BuildSnapshotRequest) String() string {
 func (*BuildSnapshotRequest) ProtoMessage() {}
 
 func (x *BuildSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[6]
+	mi := &file_host_v1_host_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +688,7 @@ func (x *BuildSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*BuildSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{6}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BuildSnapshotRequest) GetServiceKey() string {
@@ -658,7 +746,7 @@ type BuildSnapshotResponse struct {
 
 func (x *BuildSnapshotResponse) Reset() {
 	*x = BuildSnapshotResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[7]
+	mi := &file_host_v1_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +758,7 @@ func (x *BuildSnapshotResponse) String() string {
 func (*BuildSnapshotResponse) ProtoMessage() {}
 
 func (x *BuildSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[7]
+	mi := &file_host_v1_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +771,7 @@ func (x *BuildSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*BuildSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{7}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BuildSnapshotResponse) GetFailure() *BuildFailure {
@@ -725,7 +813,7 @@ type DescribeSnapshotRequest struct {
 
 func (x *DescribeSnapshotRequest) Reset() {
 	*x = DescribeSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[8]
+	mi := &file_host_v1_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +825,7 @@ func (x *DescribeSnapshotRequest) String() string {
 func (*DescribeSnapshotRequest) ProtoMessage() {}
 
 func (x *DescribeSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[8]
+	mi := &file_host_v1_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +838,7 @@ func (x *DescribeSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DescribeSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{8}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DescribeSnapshotRequest) GetSnapshotKey() string {
@@ -785,7 +873,7 @@ type BuildFailure struct {
 
 func (x *BuildFailure) Reset() {
 	*x = BuildFailure{}
-	mi := &file_host_v1_host_proto_msgTypes[9]
+	mi := &file_host_v1_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +885,7 @@ func (x *BuildFailure) String() string {
 func (*BuildFailure) ProtoMessage() {}
 
 func (x *BuildFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[9]
+	mi := &file_host_v1_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +898,7 @@ func (x *BuildFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildFailure.ProtoReflect.Descriptor instead.
 func (*BuildFailure) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{9}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BuildFailure) GetMessage() string {
@@ -839,7 +927,7 @@ type ReplicateSnapshotRequest struct {
 
 func (x *ReplicateSnapshotRequest) Reset() {
 	*x = ReplicateSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[10]
+	mi := &file_host_v1_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +939,7 @@ func (x *ReplicateSnapshotRequest) String() string {
 func (*ReplicateSnapshotRequest) ProtoMessage() {}
 
 func (x *ReplicateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[10]
+	mi := &file_host_v1_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +952,7 @@ func (x *ReplicateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ReplicateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{10}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicateSnapshotRequest) GetServiceKey() string {
@@ -903,7 +991,7 @@ type ReplicateSnapshotResponse struct {
 
 func (x *ReplicateSnapshotResponse) Reset() {
 	*x = ReplicateSnapshotResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[11]
+	mi := &file_host_v1_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1003,7 @@ func (x *ReplicateSnapshotResponse) String() string {
 func (*ReplicateSnapshotResponse) ProtoMessage() {}
 
 func (x *ReplicateSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[11]
+	mi := &file_host_v1_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1016,7 @@ func (x *ReplicateSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicateSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*ReplicateSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{11}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{13}
 }
 
 type PrefetchArtifactRequest struct {
@@ -941,7 +1029,7 @@ type PrefetchArtifactRequest struct {
 
 func (x *PrefetchArtifactRequest) Reset() {
 	*x = PrefetchArtifactRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[12]
+	mi := &file_host_v1_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1041,7 @@ func (x *PrefetchArtifactRequest) String() string {
 func (*PrefetchArtifactRequest) ProtoMessage() {}
 
 func (x *PrefetchArtifactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[12]
+	mi := &file_host_v1_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1054,7 @@ func (x *PrefetchArtifactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchArtifactRequest.ProtoReflect.Descriptor instead.
 func (*PrefetchArtifactRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{12}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PrefetchArtifactRequest) GetServiceKey() string {
@@ -991,7 +1079,7 @@ type PrefetchArtifactResponse struct {
 
 func (x *PrefetchArtifactResponse) Reset() {
 	*x = PrefetchArtifactResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[13]
+	mi := &file_host_v1_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1091,7 @@ func (x *PrefetchArtifactResponse) String() string {
 func (*PrefetchArtifactResponse) ProtoMessage() {}
 
 func (x *PrefetchArtifactResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[13]
+	mi := &file_host_v1_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1104,7 @@ func (x *PrefetchArtifactResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchArtifactResponse.ProtoReflect.Descriptor instead.
 func (*PrefetchArtifactResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{13}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{15}
 }
 
 type ApplyRecordRequest struct {
@@ -1031,7 +1119,7 @@ type ApplyRecordRequest struct {
 
 func (x *ApplyRecordRequest) Reset() {
 	*x = ApplyRecordRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[14]
+	mi := &file_host_v1_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1131,7 @@ func (x *ApplyRecordRequest) String() string {
 func (*ApplyRecordRequest) ProtoMessage() {}
 
 func (x *ApplyRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[14]
+	mi := &file_host_v1_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1144,7 @@ func (x *ApplyRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRecordRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRecordRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{14}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ApplyRecordRequest) GetRecord() []byte {
@@ -1081,7 +1169,7 @@ type ApplyRecordResponse struct {
 
 func (x *ApplyRecordResponse) Reset() {
 	*x = ApplyRecordResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[15]
+	mi := &file_host_v1_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1181,7 @@ func (x *ApplyRecordResponse) String() string {
 func (*ApplyRecordResponse) ProtoMessage() {}
 
 func (x *ApplyRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[15]
+	mi := &file_host_v1_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1194,7 @@ func (x *ApplyRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRecordResponse.ProtoReflect.Descriptor instead.
 func (*ApplyRecordResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{15}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{17}
 }
 
 type ListLeasesRequest struct {
@@ -1120,7 +1208,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[16]
+	mi := &file_host_v1_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1220,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[16]
+	mi := &file_host_v1_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1233,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{16}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListLeasesRequest) GetServiceKey() string {
@@ -1172,7 +1260,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[17]
+	mi := &file_host_v1_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1272,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[17]
+	mi := &file_host_v1_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1285,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{17}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*Lease {
@@ -1232,7 +1320,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_host_v1_host_proto_msgTypes[18]
+	mi := &file_host_v1_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1332,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[18]
+	mi := &file_host_v1_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1345,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{18}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -1319,7 +1407,7 @@ type ListInstancesRequest struct {
 
 func (x *ListInstancesRequest) Reset() {
 	*x = ListInstancesRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[19]
+	mi := &file_host_v1_host_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1419,7 @@ func (x *ListInstancesRequest) String() string {
 func (*ListInstancesRequest) ProtoMessage() {}
 
 func (x *ListInstancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[19]
+	mi := &file_host_v1_host_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1432,7 @@ func (x *ListInstancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInstancesRequest.ProtoReflect.Descriptor instead.
 func (*ListInstancesRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{19}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListInstancesRequest) GetServiceKeys() []string {
@@ -1367,7 +1455,7 @@ type ListInstancesResponse struct {
 
 func (x *ListInstancesResponse) Reset() {
 	*x = ListInstancesResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[20]
+	mi := &file_host_v1_host_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1467,7 @@ func (x *ListInstancesResponse) String() string {
 func (*ListInstancesResponse) ProtoMessage() {}
 
 func (x *ListInstancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[20]
+	mi := &file_host_v1_host_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1480,7 @@ func (x *ListInstancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInstancesResponse.ProtoReflect.Descriptor instead.
 func (*ListInstancesResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{20}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListInstancesResponse) GetInstances() []*Instance {
@@ -1426,7 +1514,7 @@ type FailingRevision struct {
 
 func (x *FailingRevision) Reset() {
 	*x = FailingRevision{}
-	mi := &file_host_v1_host_proto_msgTypes[21]
+	mi := &file_host_v1_host_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1526,7 @@ func (x *FailingRevision) String() string {
 func (*FailingRevision) ProtoMessage() {}
 
 func (x *FailingRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[21]
+	mi := &file_host_v1_host_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1539,7 @@ func (x *FailingRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailingRevision.ProtoReflect.Descriptor instead.
 func (*FailingRevision) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{21}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FailingRevision) GetServiceKey() string {
@@ -1484,7 +1572,7 @@ type Wake struct {
 
 func (x *Wake) Reset() {
 	*x = Wake{}
-	mi := &file_host_v1_host_proto_msgTypes[22]
+	mi := &file_host_v1_host_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1584,7 @@ func (x *Wake) String() string {
 func (*Wake) ProtoMessage() {}
 
 func (x *Wake) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[22]
+	mi := &file_host_v1_host_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1597,7 @@ func (x *Wake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wake.ProtoReflect.Descriptor instead.
 func (*Wake) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{22}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Wake) GetServiceIdentity() string {
@@ -1576,7 +1664,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_host_v1_host_proto_msgTypes[23]
+	mi := &file_host_v1_host_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1676,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[23]
+	mi := &file_host_v1_host_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1689,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{23}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Instance) GetId() string {
@@ -1662,7 +1750,7 @@ type ReadLogsRequest struct {
 
 func (x *ReadLogsRequest) Reset() {
 	*x = ReadLogsRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[24]
+	mi := &file_host_v1_host_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1762,7 @@ func (x *ReadLogsRequest) String() string {
 func (*ReadLogsRequest) ProtoMessage() {}
 
 func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[24]
+	mi := &file_host_v1_host_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1775,7 @@ func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogsRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{24}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReadLogsRequest) GetServiceKey() string {
@@ -1734,7 +1822,7 @@ type ReadLogsResponse struct {
 
 func (x *ReadLogsResponse) Reset() {
 	*x = ReadLogsResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[25]
+	mi := &file_host_v1_host_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1834,7 @@ func (x *ReadLogsResponse) String() string {
 func (*ReadLogsResponse) ProtoMessage() {}
 
 func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[25]
+	mi := &file_host_v1_host_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1847,7 @@ func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogsResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{25}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReadLogsResponse) GetEntries() []*LogEntry {
@@ -1783,7 +1871,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_host_v1_host_proto_msgTypes[26]
+	mi := &file_host_v1_host_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1883,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[26]
+	mi := &file_host_v1_host_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1896,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{26}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LogEntry) GetTime() *timestamppb.Timestamp {
@@ -1849,7 +1937,7 @@ type FetchSnapshotRequest struct {
 
 func (x *FetchSnapshotRequest) Reset() {
 	*x = FetchSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[27]
+	mi := &file_host_v1_host_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1949,7 @@ func (x *FetchSnapshotRequest) String() string {
 func (*FetchSnapshotRequest) ProtoMessage() {}
 
 func (x *FetchSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[27]
+	mi := &file_host_v1_host_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1962,7 @@ func (x *FetchSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{27}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FetchSnapshotRequest) GetSnapshotKey() string {
@@ -1900,7 +1988,7 @@ type FetchSnapshotResponse struct {
 
 func (x *FetchSnapshotResponse) Reset() {
 	*x = FetchSnapshotResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[28]
+	mi := &file_host_v1_host_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2000,7 @@ func (x *FetchSnapshotResponse) String() string {
 func (*FetchSnapshotResponse) ProtoMessage() {}
 
 func (x *FetchSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[28]
+	mi := &file_host_v1_host_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2013,7 @@ func (x *FetchSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{28}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FetchSnapshotResponse) GetData() []byte {
@@ -1948,7 +2036,7 @@ type RebuildSnapshotRequest struct {
 
 func (x *RebuildSnapshotRequest) Reset() {
 	*x = RebuildSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[29]
+	mi := &file_host_v1_host_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2048,7 @@ func (x *RebuildSnapshotRequest) String() string {
 func (*RebuildSnapshotRequest) ProtoMessage() {}
 
 func (x *RebuildSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[29]
+	mi := &file_host_v1_host_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2061,7 @@ func (x *RebuildSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*RebuildSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{29}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RebuildSnapshotRequest) GetServiceKey() string {
@@ -2021,7 +2109,7 @@ type RebuildSnapshotResponse struct {
 
 func (x *RebuildSnapshotResponse) Reset() {
 	*x = RebuildSnapshotResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[30]
+	mi := &file_host_v1_host_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2121,7 @@ func (x *RebuildSnapshotResponse) String() string {
 func (*RebuildSnapshotResponse) ProtoMessage() {}
 
 func (x *RebuildSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[30]
+	mi := &file_host_v1_host_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2134,7 @@ func (x *RebuildSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*RebuildSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{30}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RebuildSnapshotResponse) GetFailure() *BuildFailure {
@@ -2064,7 +2152,7 @@ type ListFailedRebuildsRequest struct {
 
 func (x *ListFailedRebuildsRequest) Reset() {
 	*x = ListFailedRebuildsRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[31]
+	mi := &file_host_v1_host_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2164,7 @@ func (x *ListFailedRebuildsRequest) String() string {
 func (*ListFailedRebuildsRequest) ProtoMessage() {}
 
 func (x *ListFailedRebuildsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[31]
+	mi := &file_host_v1_host_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2177,7 @@ func (x *ListFailedRebuildsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFailedRebuildsRequest.ProtoReflect.Descriptor instead.
 func (*ListFailedRebuildsRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{31}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{33}
 }
 
 type ListFailedRebuildsResponse struct {
@@ -2104,7 +2192,7 @@ type ListFailedRebuildsResponse struct {
 
 func (x *ListFailedRebuildsResponse) Reset() {
 	*x = ListFailedRebuildsResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[32]
+	mi := &file_host_v1_host_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2204,7 @@ func (x *ListFailedRebuildsResponse) String() string {
 func (*ListFailedRebuildsResponse) ProtoMessage() {}
 
 func (x *ListFailedRebuildsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[32]
+	mi := &file_host_v1_host_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2217,7 @@ func (x *ListFailedRebuildsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFailedRebuildsResponse.ProtoReflect.Descriptor instead.
 func (*ListFailedRebuildsResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{32}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListFailedRebuildsResponse) GetServiceKeys() []string {
@@ -2150,7 +2238,12 @@ var File_host_v1_host_proto protoreflect.FileDescriptor
 
 const file_host_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x12host/v1/host.proto\x12\x0ecirrus.host.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"p\n" +
+	"\x12host/v1/host.proto\x12\x0ecirrus.host.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"=\n" +
+	"\x1aCountRouterSessionsRequest\x12\x1f\n" +
+	"\vrouter_name\x18\x01 \x01(\tR\n" +
+	"routerName\"B\n" +
+	"\x1bCountRouterSessionsResponse\x12#\n" +
+	"\rsession_count\x18\x01 \x01(\rR\fsessionCount\"p\n" +
 	"\x12CheckDomainRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vservice_key\x18\x02 \x01(\tR\n" +
@@ -2331,11 +2424,12 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\x19ListFailedRebuildsRequest\"s\n" +
 	"\x1aListFailedRebuildsResponse\x12!\n" +
 	"\fservice_keys\x18\x01 \x03(\tR\vserviceKeys\x122\n" +
-	"\x15uncopied_service_keys\x18\x02 \x03(\tR\x13uncopiedServiceKeys2\xb8\a\n" +
+	"\x15uncopied_service_keys\x18\x02 \x03(\tR\x13uncopiedServiceKeys2\xa8\b\n" +
 	"\vHostService\x12\\\n" +
 	"\rBuildSnapshot\x12$.cirrus.host.v1.BuildSnapshotRequest\x1a%.cirrus.host.v1.BuildSnapshotResponse\x12h\n" +
 	"\x11ReplicateSnapshot\x12(.cirrus.host.v1.ReplicateSnapshotRequest\x1a).cirrus.host.v1.ReplicateSnapshotResponse\x12k\n" +
-	"\x12ListFailedRebuilds\x12).cirrus.host.v1.ListFailedRebuildsRequest\x1a*.cirrus.host.v1.ListFailedRebuildsResponse\x12e\n" +
+	"\x12ListFailedRebuilds\x12).cirrus.host.v1.ListFailedRebuildsRequest\x1a*.cirrus.host.v1.ListFailedRebuildsResponse\x12n\n" +
+	"\x13CountRouterSessions\x12*.cirrus.host.v1.CountRouterSessionsRequest\x1a+.cirrus.host.v1.CountRouterSessionsResponse\x12e\n" +
 	"\x10PrefetchArtifact\x12'.cirrus.host.v1.PrefetchArtifactRequest\x1a(.cirrus.host.v1.PrefetchArtifactResponse\x12Z\n" +
 	"\x10DescribeSnapshot\x12'.cirrus.host.v1.DescribeSnapshotRequest\x1a\x1d.cirrus.host.v1.StartDecision\x12V\n" +
 	"\vApplyRecord\x12\".cirrus.host.v1.ApplyRecordRequest\x1a#.cirrus.host.v1.ApplyRecordResponse\x12S\n" +
@@ -2362,103 +2456,107 @@ func file_host_v1_host_proto_rawDescGZIP() []byte {
 	return file_host_v1_host_proto_rawDescData
 }
 
-var file_host_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_host_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_host_v1_host_proto_goTypes = []any{
-	(*CheckDomainRequest)(nil),         // 0: cirrus.host.v1.CheckDomainRequest
-	(*CheckDomainResponse)(nil),        // 1: cirrus.host.v1.CheckDomainResponse
-	(*BootSpec)(nil),                   // 2: cirrus.host.v1.BootSpec
-	(*StartDecision)(nil),              // 3: cirrus.host.v1.StartDecision
-	(*Suspension)(nil),                 // 4: cirrus.host.v1.Suspension
-	(*Peer)(nil),                       // 5: cirrus.host.v1.Peer
-	(*BuildSnapshotRequest)(nil),       // 6: cirrus.host.v1.BuildSnapshotRequest
-	(*BuildSnapshotResponse)(nil),      // 7: cirrus.host.v1.BuildSnapshotResponse
-	(*DescribeSnapshotRequest)(nil),    // 8: cirrus.host.v1.DescribeSnapshotRequest
-	(*BuildFailure)(nil),               // 9: cirrus.host.v1.BuildFailure
-	(*ReplicateSnapshotRequest)(nil),   // 10: cirrus.host.v1.ReplicateSnapshotRequest
-	(*ReplicateSnapshotResponse)(nil),  // 11: cirrus.host.v1.ReplicateSnapshotResponse
-	(*PrefetchArtifactRequest)(nil),    // 12: cirrus.host.v1.PrefetchArtifactRequest
-	(*PrefetchArtifactResponse)(nil),   // 13: cirrus.host.v1.PrefetchArtifactResponse
-	(*ApplyRecordRequest)(nil),         // 14: cirrus.host.v1.ApplyRecordRequest
-	(*ApplyRecordResponse)(nil),        // 15: cirrus.host.v1.ApplyRecordResponse
-	(*ListLeasesRequest)(nil),          // 16: cirrus.host.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),         // 17: cirrus.host.v1.ListLeasesResponse
-	(*Lease)(nil),                      // 18: cirrus.host.v1.Lease
-	(*ListInstancesRequest)(nil),       // 19: cirrus.host.v1.ListInstancesRequest
-	(*ListInstancesResponse)(nil),      // 20: cirrus.host.v1.ListInstancesResponse
-	(*FailingRevision)(nil),            // 21: cirrus.host.v1.FailingRevision
-	(*Wake)(nil),                       // 22: cirrus.host.v1.Wake
-	(*Instance)(nil),                   // 23: cirrus.host.v1.Instance
-	(*ReadLogsRequest)(nil),            // 24: cirrus.host.v1.ReadLogsRequest
-	(*ReadLogsResponse)(nil),           // 25: cirrus.host.v1.ReadLogsResponse
-	(*LogEntry)(nil),                   // 26: cirrus.host.v1.LogEntry
-	(*FetchSnapshotRequest)(nil),       // 27: cirrus.host.v1.FetchSnapshotRequest
-	(*FetchSnapshotResponse)(nil),      // 28: cirrus.host.v1.FetchSnapshotResponse
-	(*RebuildSnapshotRequest)(nil),     // 29: cirrus.host.v1.RebuildSnapshotRequest
-	(*RebuildSnapshotResponse)(nil),    // 30: cirrus.host.v1.RebuildSnapshotResponse
-	(*ListFailedRebuildsRequest)(nil),  // 31: cirrus.host.v1.ListFailedRebuildsRequest
-	(*ListFailedRebuildsResponse)(nil), // 32: cirrus.host.v1.ListFailedRebuildsResponse
-	nil,                                // 33: cirrus.host.v1.BootSpec.EnvironmentEntry
-	nil,                                // 34: cirrus.host.v1.BootSpec.SealedSecretsEntry
-	(*durationpb.Duration)(nil),        // 35: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),      // 36: google.protobuf.Timestamp
+	(*CountRouterSessionsRequest)(nil),  // 0: cirrus.host.v1.CountRouterSessionsRequest
+	(*CountRouterSessionsResponse)(nil), // 1: cirrus.host.v1.CountRouterSessionsResponse
+	(*CheckDomainRequest)(nil),          // 2: cirrus.host.v1.CheckDomainRequest
+	(*CheckDomainResponse)(nil),         // 3: cirrus.host.v1.CheckDomainResponse
+	(*BootSpec)(nil),                    // 4: cirrus.host.v1.BootSpec
+	(*StartDecision)(nil),               // 5: cirrus.host.v1.StartDecision
+	(*Suspension)(nil),                  // 6: cirrus.host.v1.Suspension
+	(*Peer)(nil),                        // 7: cirrus.host.v1.Peer
+	(*BuildSnapshotRequest)(nil),        // 8: cirrus.host.v1.BuildSnapshotRequest
+	(*BuildSnapshotResponse)(nil),       // 9: cirrus.host.v1.BuildSnapshotResponse
+	(*DescribeSnapshotRequest)(nil),     // 10: cirrus.host.v1.DescribeSnapshotRequest
+	(*BuildFailure)(nil),                // 11: cirrus.host.v1.BuildFailure
+	(*ReplicateSnapshotRequest)(nil),    // 12: cirrus.host.v1.ReplicateSnapshotRequest
+	(*ReplicateSnapshotResponse)(nil),   // 13: cirrus.host.v1.ReplicateSnapshotResponse
+	(*PrefetchArtifactRequest)(nil),     // 14: cirrus.host.v1.PrefetchArtifactRequest
+	(*PrefetchArtifactResponse)(nil),    // 15: cirrus.host.v1.PrefetchArtifactResponse
+	(*ApplyRecordRequest)(nil),          // 16: cirrus.host.v1.ApplyRecordRequest
+	(*ApplyRecordResponse)(nil),         // 17: cirrus.host.v1.ApplyRecordResponse
+	(*ListLeasesRequest)(nil),           // 18: cirrus.host.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),          // 19: cirrus.host.v1.ListLeasesResponse
+	(*Lease)(nil),                       // 20: cirrus.host.v1.Lease
+	(*ListInstancesRequest)(nil),        // 21: cirrus.host.v1.ListInstancesRequest
+	(*ListInstancesResponse)(nil),       // 22: cirrus.host.v1.ListInstancesResponse
+	(*FailingRevision)(nil),             // 23: cirrus.host.v1.FailingRevision
+	(*Wake)(nil),                        // 24: cirrus.host.v1.Wake
+	(*Instance)(nil),                    // 25: cirrus.host.v1.Instance
+	(*ReadLogsRequest)(nil),             // 26: cirrus.host.v1.ReadLogsRequest
+	(*ReadLogsResponse)(nil),            // 27: cirrus.host.v1.ReadLogsResponse
+	(*LogEntry)(nil),                    // 28: cirrus.host.v1.LogEntry
+	(*FetchSnapshotRequest)(nil),        // 29: cirrus.host.v1.FetchSnapshotRequest
+	(*FetchSnapshotResponse)(nil),       // 30: cirrus.host.v1.FetchSnapshotResponse
+	(*RebuildSnapshotRequest)(nil),      // 31: cirrus.host.v1.RebuildSnapshotRequest
+	(*RebuildSnapshotResponse)(nil),     // 32: cirrus.host.v1.RebuildSnapshotResponse
+	(*ListFailedRebuildsRequest)(nil),   // 33: cirrus.host.v1.ListFailedRebuildsRequest
+	(*ListFailedRebuildsResponse)(nil),  // 34: cirrus.host.v1.ListFailedRebuildsResponse
+	nil,                                 // 35: cirrus.host.v1.BootSpec.EnvironmentEntry
+	nil,                                 // 36: cirrus.host.v1.BootSpec.SealedSecretsEntry
+	(*durationpb.Duration)(nil),         // 37: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),       // 38: google.protobuf.Timestamp
 }
 var file_host_v1_host_proto_depIdxs = []int32{
-	33, // 0: cirrus.host.v1.BootSpec.environment:type_name -> cirrus.host.v1.BootSpec.EnvironmentEntry
-	34, // 1: cirrus.host.v1.BootSpec.sealed_secrets:type_name -> cirrus.host.v1.BootSpec.SealedSecretsEntry
-	35, // 2: cirrus.host.v1.BootSpec.boot_timeout:type_name -> google.protobuf.Duration
-	35, // 3: cirrus.host.v1.StartDecision.wake_duration:type_name -> google.protobuf.Duration
-	4,  // 4: cirrus.host.v1.StartDecision.suspension:type_name -> cirrus.host.v1.Suspension
-	2,  // 5: cirrus.host.v1.BuildSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
-	5,  // 6: cirrus.host.v1.BuildSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
-	35, // 7: cirrus.host.v1.BuildSnapshotRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	9,  // 8: cirrus.host.v1.BuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
-	3,  // 9: cirrus.host.v1.BuildSnapshotResponse.start:type_name -> cirrus.host.v1.StartDecision
-	2,  // 10: cirrus.host.v1.ReplicateSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
-	5,  // 11: cirrus.host.v1.ReplicateSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
-	18, // 12: cirrus.host.v1.ListLeasesResponse.leases:type_name -> cirrus.host.v1.Lease
-	36, // 13: cirrus.host.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
-	36, // 14: cirrus.host.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
-	23, // 15: cirrus.host.v1.ListInstancesResponse.instances:type_name -> cirrus.host.v1.Instance
-	22, // 16: cirrus.host.v1.ListInstancesResponse.wakes:type_name -> cirrus.host.v1.Wake
-	21, // 17: cirrus.host.v1.ListInstancesResponse.failing_revisions:type_name -> cirrus.host.v1.FailingRevision
-	36, // 18: cirrus.host.v1.Wake.start_time:type_name -> google.protobuf.Timestamp
-	35, // 19: cirrus.host.v1.Wake.queue:type_name -> google.protobuf.Duration
-	35, // 20: cirrus.host.v1.Wake.disk:type_name -> google.protobuf.Duration
-	35, // 21: cirrus.host.v1.Wake.restore:type_name -> google.protobuf.Duration
-	35, // 22: cirrus.host.v1.Wake.app:type_name -> google.protobuf.Duration
-	36, // 23: cirrus.host.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
-	36, // 24: cirrus.host.v1.ReadLogsRequest.since:type_name -> google.protobuf.Timestamp
-	26, // 25: cirrus.host.v1.ReadLogsResponse.entries:type_name -> cirrus.host.v1.LogEntry
-	36, // 26: cirrus.host.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
-	9,  // 27: cirrus.host.v1.RebuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
-	6,  // 28: cirrus.host.v1.HostService.BuildSnapshot:input_type -> cirrus.host.v1.BuildSnapshotRequest
-	10, // 29: cirrus.host.v1.HostService.ReplicateSnapshot:input_type -> cirrus.host.v1.ReplicateSnapshotRequest
-	31, // 30: cirrus.host.v1.HostService.ListFailedRebuilds:input_type -> cirrus.host.v1.ListFailedRebuildsRequest
-	12, // 31: cirrus.host.v1.HostService.PrefetchArtifact:input_type -> cirrus.host.v1.PrefetchArtifactRequest
-	8,  // 32: cirrus.host.v1.HostService.DescribeSnapshot:input_type -> cirrus.host.v1.DescribeSnapshotRequest
-	14, // 33: cirrus.host.v1.HostService.ApplyRecord:input_type -> cirrus.host.v1.ApplyRecordRequest
-	16, // 34: cirrus.host.v1.HostService.ListLeases:input_type -> cirrus.host.v1.ListLeasesRequest
-	19, // 35: cirrus.host.v1.HostService.ListInstances:input_type -> cirrus.host.v1.ListInstancesRequest
-	24, // 36: cirrus.host.v1.HostService.ReadLogs:input_type -> cirrus.host.v1.ReadLogsRequest
-	24, // 37: cirrus.host.v1.HostService.ReadRequestLog:input_type -> cirrus.host.v1.ReadLogsRequest
-	27, // 38: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
-	29, // 39: cirrus.host.v1.PeerService.RebuildSnapshot:input_type -> cirrus.host.v1.RebuildSnapshotRequest
-	0,  // 40: cirrus.host.v1.DomainService.CheckDomain:input_type -> cirrus.host.v1.CheckDomainRequest
-	7,  // 41: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
-	11, // 42: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
-	32, // 43: cirrus.host.v1.HostService.ListFailedRebuilds:output_type -> cirrus.host.v1.ListFailedRebuildsResponse
-	13, // 44: cirrus.host.v1.HostService.PrefetchArtifact:output_type -> cirrus.host.v1.PrefetchArtifactResponse
-	3,  // 45: cirrus.host.v1.HostService.DescribeSnapshot:output_type -> cirrus.host.v1.StartDecision
-	15, // 46: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
-	17, // 47: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
-	20, // 48: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
-	25, // 49: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
-	25, // 50: cirrus.host.v1.HostService.ReadRequestLog:output_type -> cirrus.host.v1.ReadLogsResponse
-	28, // 51: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
-	30, // 52: cirrus.host.v1.PeerService.RebuildSnapshot:output_type -> cirrus.host.v1.RebuildSnapshotResponse
-	1,  // 53: cirrus.host.v1.DomainService.CheckDomain:output_type -> cirrus.host.v1.CheckDomainResponse
-	41, // [41:54] is the sub-list for method output_type
-	28, // [28:41] is the sub-list for method input_type
+	35, // 0: cirrus.host.v1.BootSpec.environment:type_name -> cirrus.host.v1.BootSpec.EnvironmentEntry
+	36, // 1: cirrus.host.v1.BootSpec.sealed_secrets:type_name -> cirrus.host.v1.BootSpec.SealedSecretsEntry
+	37, // 2: cirrus.host.v1.BootSpec.boot_timeout:type_name -> google.protobuf.Duration
+	37, // 3: cirrus.host.v1.StartDecision.wake_duration:type_name -> google.protobuf.Duration
+	6,  // 4: cirrus.host.v1.StartDecision.suspension:type_name -> cirrus.host.v1.Suspension
+	4,  // 5: cirrus.host.v1.BuildSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
+	7,  // 6: cirrus.host.v1.BuildSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
+	37, // 7: cirrus.host.v1.BuildSnapshotRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	11, // 8: cirrus.host.v1.BuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
+	5,  // 9: cirrus.host.v1.BuildSnapshotResponse.start:type_name -> cirrus.host.v1.StartDecision
+	4,  // 10: cirrus.host.v1.ReplicateSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
+	7,  // 11: cirrus.host.v1.ReplicateSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
+	20, // 12: cirrus.host.v1.ListLeasesResponse.leases:type_name -> cirrus.host.v1.Lease
+	38, // 13: cirrus.host.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
+	38, // 14: cirrus.host.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
+	25, // 15: cirrus.host.v1.ListInstancesResponse.instances:type_name -> cirrus.host.v1.Instance
+	24, // 16: cirrus.host.v1.ListInstancesResponse.wakes:type_name -> cirrus.host.v1.Wake
+	23, // 17: cirrus.host.v1.ListInstancesResponse.failing_revisions:type_name -> cirrus.host.v1.FailingRevision
+	38, // 18: cirrus.host.v1.Wake.start_time:type_name -> google.protobuf.Timestamp
+	37, // 19: cirrus.host.v1.Wake.queue:type_name -> google.protobuf.Duration
+	37, // 20: cirrus.host.v1.Wake.disk:type_name -> google.protobuf.Duration
+	37, // 21: cirrus.host.v1.Wake.restore:type_name -> google.protobuf.Duration
+	37, // 22: cirrus.host.v1.Wake.app:type_name -> google.protobuf.Duration
+	38, // 23: cirrus.host.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
+	38, // 24: cirrus.host.v1.ReadLogsRequest.since:type_name -> google.protobuf.Timestamp
+	28, // 25: cirrus.host.v1.ReadLogsResponse.entries:type_name -> cirrus.host.v1.LogEntry
+	38, // 26: cirrus.host.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
+	11, // 27: cirrus.host.v1.RebuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
+	8,  // 28: cirrus.host.v1.HostService.BuildSnapshot:input_type -> cirrus.host.v1.BuildSnapshotRequest
+	12, // 29: cirrus.host.v1.HostService.ReplicateSnapshot:input_type -> cirrus.host.v1.ReplicateSnapshotRequest
+	33, // 30: cirrus.host.v1.HostService.ListFailedRebuilds:input_type -> cirrus.host.v1.ListFailedRebuildsRequest
+	0,  // 31: cirrus.host.v1.HostService.CountRouterSessions:input_type -> cirrus.host.v1.CountRouterSessionsRequest
+	14, // 32: cirrus.host.v1.HostService.PrefetchArtifact:input_type -> cirrus.host.v1.PrefetchArtifactRequest
+	10, // 33: cirrus.host.v1.HostService.DescribeSnapshot:input_type -> cirrus.host.v1.DescribeSnapshotRequest
+	16, // 34: cirrus.host.v1.HostService.ApplyRecord:input_type -> cirrus.host.v1.ApplyRecordRequest
+	18, // 35: cirrus.host.v1.HostService.ListLeases:input_type -> cirrus.host.v1.ListLeasesRequest
+	21, // 36: cirrus.host.v1.HostService.ListInstances:input_type -> cirrus.host.v1.ListInstancesRequest
+	26, // 37: cirrus.host.v1.HostService.ReadLogs:input_type -> cirrus.host.v1.ReadLogsRequest
+	26, // 38: cirrus.host.v1.HostService.ReadRequestLog:input_type -> cirrus.host.v1.ReadLogsRequest
+	29, // 39: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
+	31, // 40: cirrus.host.v1.PeerService.RebuildSnapshot:input_type -> cirrus.host.v1.RebuildSnapshotRequest
+	2,  // 41: cirrus.host.v1.DomainService.CheckDomain:input_type -> cirrus.host.v1.CheckDomainRequest
+	9,  // 42: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
+	13, // 43: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
+	34, // 44: cirrus.host.v1.HostService.ListFailedRebuilds:output_type -> cirrus.host.v1.ListFailedRebuildsResponse
+	1,  // 45: cirrus.host.v1.HostService.CountRouterSessions:output_type -> cirrus.host.v1.CountRouterSessionsResponse
+	15, // 46: cirrus.host.v1.HostService.PrefetchArtifact:output_type -> cirrus.host.v1.PrefetchArtifactResponse
+	5,  // 47: cirrus.host.v1.HostService.DescribeSnapshot:output_type -> cirrus.host.v1.StartDecision
+	17, // 48: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
+	19, // 49: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
+	22, // 50: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
+	27, // 51: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
+	27, // 52: cirrus.host.v1.HostService.ReadRequestLog:output_type -> cirrus.host.v1.ReadLogsResponse
+	30, // 53: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
+	32, // 54: cirrus.host.v1.PeerService.RebuildSnapshot:output_type -> cirrus.host.v1.RebuildSnapshotResponse
+	3,  // 55: cirrus.host.v1.DomainService.CheckDomain:output_type -> cirrus.host.v1.CheckDomainResponse
+	42, // [42:56] is the sub-list for method output_type
+	28, // [28:42] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name
 	28, // [28:28] is the sub-list for extension extendee
 	0,  // [0:28] is the sub-list for field type_name
@@ -2475,7 +2573,7 @@ func file_host_v1_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_v1_host_proto_rawDesc), len(file_host_v1_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -104,7 +104,6 @@ func (r *records) merge(message *clusterv1.FeedUpdate, isFirst bool) *Update {
 		if len(node.PublicListeners) > 0 && len(node.PrivateListeners) > 0 { // A router's only private listener has its cluster address.
 			r.routers[node.Name] = &clusterv1.NodeEndpoint{
 				Name: node.Name, Role: clusterv1.NodeRole_NODE_ROLE_ROUTER, ClusterAddress: node.PrivateListeners[0], JoinTimeUnixMicros: node.JoinTimeUnixMicros,
-				ClientAddress: node.PublicListeners[0],
 			}
 		}
 	}

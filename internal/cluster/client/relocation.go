@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -178,6 +177,5 @@ func (f *Follower) reportFormerNodes(ctx context.Context, controller clusterv1co
 func BuildEndpoint(record *clusterv1.NodeRecord) *clusterv1.NodeEndpoint {
 	return &clusterv1.NodeEndpoint{
 		Name: record.Name, Role: record.Role, ClusterAddress: record.ClusterAddress, JoinTimeUnixMicros: record.JoinTimeUnixMicros,
-		ClientAddress: cmp.Or(record.ClientAddress, record.TlsClientAddress),
 	}
 }

@@ -41,6 +41,8 @@ type Hooks struct {
 	OnApply func(ctx context.Context) error
 	// OnReplicate runs for each snapshot that host is asked to copy.
 	OnReplicate func(host *Host)
+	// OnListFailedRebuilds returns the error of that call.
+	OnListFailedRebuilds func() error
 	// DescribeStart returns the start decision of a build.
 	DescribeStart func(spec *hostv1.BootSpec) *hostv1.StartDecision
 }
@@ -170,4 +172,14 @@ func (h *Host) ApplyRecord(ctx context.Context, request *connect.Request[hostv1.
 		return nil, err
 	}
 	return connect.NewResponse(&hostv1.ApplyRecordResponse{}), h.Follower.ApplyService(ctx, request.Msg.ClusterId, record)
+}
+
+// ListFailedRebuilds implements hostv1connect.HostServiceHandler.
+func (h *Host) ListFailedRebuilds(
+	context.Context, *connect.Request[hostv1.ListFailedRebuildsRequest],
+) (_ *connect.Response[hostv1.ListFailedRebuildsResponse], err error) {
+	if h.hooks.OnListFailedRebuilds != nil {
+		err = h.hooks.OnListFailedRebuilds()
+	}
+	return connect.NewResponse(&hostv1.ListFailedRebuildsResponse{}), err
 }

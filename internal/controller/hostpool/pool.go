@@ -114,7 +114,7 @@ func (p *Pool) SelectActive(names []string) []*hostv1.Peer {
 	return peers
 }
 
-// ListFailedRebuilds returns the services whose files the named host lacks. A host of an earlier release reports none.
+// ListFailedRebuilds returns the services whose files the named host lacks.
 func (p *Pool) ListFailedRebuilds(ctx context.Context, name string) (report *hostv1.ListFailedRebuildsResponse, err error) {
 	err = p.Call(ctx, name, func(ctx context.Context, client Client) error {
 		response, err := client.ListFailedRebuilds(ctx, connect.NewRequest(&hostv1.ListFailedRebuildsRequest{}))
@@ -123,8 +123,17 @@ func (p *Pool) ListFailedRebuilds(ctx context.Context, name string) (report *hos
 		}
 		return err
 	})
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return nil, nil
-	}
 	return report, err
+}
+
+// CountRouterSessions returns the number of sessions between a host and a router.
+func (p *Pool) CountRouterSessions(ctx context.Context, hostName, routerName string) (count int, err error) {
+	err = p.Call(ctx, hostName, func(ctx context.Context, client Client) error {
+		response, err := client.CountRouterSessions(ctx, connect.NewRequest(&hostv1.CountRouterSessionsRequest{RouterName: routerName}))
+		if err == nil {
+			count = int(response.Msg.SessionCount)
+		}
+		return err
+	})
+	return count, err
 }

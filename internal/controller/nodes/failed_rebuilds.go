@@ -66,7 +66,7 @@ func (s *Service) checkFailedRebuilds(ctx context.Context, hostName string) erro
 	if len(serviceKeys) == 0 {
 		return nil
 	}
-	if !store.IsInService(s.store.Nodes.Get(hostName)) {
+	if isSilent(s.store.Nodes.Get(hostName)) {
 		return fmt.Errorf("%w (they fail to boot %.1000s)", errOnlyCopy, strings.Join(serviceKeys, ", "))
 	}
 	return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(
@@ -74,18 +74,18 @@ func (s *Service) checkFailedRebuilds(ctx context.Context, hostName string) erro
 		hostName, strings.Join(serviceKeys, ", ")))
 }
 
-// checkServiceCopies returns the reports of the replicas of the named host's shards, if that host is in service or isSilentWithoutDrain. A replica that
+// checkServiceCopies returns the reports of the replicas of the named host's shards, if that host is in service or mayReturnToService. A replica that
 // has caught up can have missed later deploys. The error wraps errOnlyCopy if no successor of a shard has answered, or if one has
 // yet to copy a service and fewer than minCopyCount have ended their copy. A failed boot ends it, since the app may need the drain to boot.
 func (s *Service) checkServiceCopies(ctx context.Context, hostName string, minCopyCount int) (replicaReports, error) {
 	host := s.store.Nodes.Get(hostName)
-	isSilent := isSilentWithoutDrain(host)
-	if s.config.ListFailedRebuilds == nil || (!store.IsInService(host) && !isSilent) {
+	mayReturn := mayReturnToService(host)
+	if s.config.ListFailedRebuilds == nil || (!store.IsInService(host) && !mayReturn) {
 		return replicaReports{}, nil
 	}
 	var shards []*clusterv1.ShardRecord
 	for _, shard := range s.store.Shards.List() {
-		if hasCopy(host, shard) && (!isSilent || s.mayHaveSuccessor(hostName, shard)) {
+		if hasCopy(host, shard) && (!mayReturn || s.mayHaveSuccessor(hostName, shard)) {
 			shards = append(shards, shard)
 		}
 	}

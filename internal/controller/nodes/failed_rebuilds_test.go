@@ -2,7 +2,6 @@ package nodes
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/controller/store/storetest"
 	"cirrus.example/cirrus/internal/membership"
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestRemovalKeepsTheOnlyHostThatCanStartAService(t *testing.T) {
@@ -180,9 +178,7 @@ func TestRemovalOfAnUnhealthyHostWaitsForItsSuccessors(t *testing.T) {
 	storetest.Put(t, s, s.Nodes, "source", &clusterv1.NodeRecord{
 		Name: "source", Role: clusterv1.NodeRole_NODE_ROLE_HOST, State: clusterv1.NodeState_NODE_STATE_ACTIVE, Problem: "the disk does not respond",
 	})
-	var violation error
-	if service.requestRemoval(t.Context(), "source", false) == nil {
-		violation = errors.New("the removal of source has begun, although no successor has answered")
-	}
-	knownbug.Expect(t, "a removal skips the check of the successors while its host is unhealthy", violation)
+	require.ErrorIs(t, service.requestRemoval(t.Context(), "source", false), errOnlyCopy)
+	require.False(t, s.Nodes.Get("source").RemovalRequested)
+	require.NoError(t, service.requestRemoval(t.Context(), "source", true))
 }

@@ -75,7 +75,7 @@ func (s *Service) DrainNode(ctx context.Context, name string, draining bool, sta
 // RemoveNode removes a host or router for good. A running node first drains and
 // exits, so that no stream is cut. A draining host admits nothing, so its drain begins only once
 // each of its shards has a copy on another host. A silent host is removed once its survival
-// deadline has passed. If that takes too long,
+// deadline has passed, and a silent router once no host has a session with it. If that takes too long,
 // RemoveNode returns an error and the removal continues. isGone is the operator's word that
 // the node has stopped, for Record.RequestRemoval. startRevision is for retryWhileOnlyCopy. Errors have Connect codes.
 func (s *Service) RemoveNode(ctx context.Context, name string, isGone bool, startRevision int64) error {
@@ -84,6 +84,8 @@ func (s *Service) RemoveNode(ctx context.Context, name string, isGone bool, star
 		return err
 	}
 	timing := s.config.Timing
+	var sessionError error
+	var sessionQueryTime time.Time
 	for startTime := time.Now(); ; {
 		record := wire.DecodeRecord(s.store.Nodes.Get(name))
 		state, timeout := record.State, s.computeFenceTimeout()
@@ -92,6 +94,11 @@ func (s *Service) RemoveNode(ctx context.Context, name string, isGone bool, star
 		}
 		if !record.RemovalRequested {
 			return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the removal of node %q was cancelled", name))
+		}
+		isSilentRouter := state == membership.Suspect && !record.DeclaredGone &&
+			s.store.Nodes.Get(name).GetRole() == clusterv1.NodeRole_NODE_ROLE_ROUTER
+		if isSilentRouter && s.config.CountRouterSessions != nil && time.Since(sessionQueryTime) >= sessionQueryInterval {
+			sessionError, sessionQueryTime = s.declareRouterGone(ctx, name), time.Now()
 		}
 		if state != membership.Active {
 			timeout += timing.DeathDelay()
@@ -102,6 +109,10 @@ func (s *Service) RemoveNode(ctx context.Context, name string, isGone bool, star
 		}
 		if time.Since(startTime) < timeout && waitForTimeout(ctx, timing.InspectInterval/4) {
 			continue
+		}
+		if isSilentRouter && sessionError != nil {
+			return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(
+				"router %q is silent but may still have streams (%w); it drains if it returns, or use --force if it is gone", name, sessionError))
 		}
 		reason := "the routers have not confirmed that it is silent"
 		if isCopying {
@@ -148,7 +159,7 @@ func (s *Service) retryWhileOnlyCopy(ctx context.Context, name, operation string
 	err = request()
 	silenceTimeout := s.computeFenceTimeout() + s.config.Timing.DeathDelay()
 	for silenceStart := time.Now(); errors.Is(err, errOnlyCopy); {
-		if !isSilentWithoutDrain(s.store.Nodes.Get(name)) {
+		if !isSilent(s.store.Nodes.Get(name)) {
 			silenceStart = time.Now()
 		}
 		if time.Now().After(deadline) || time.Since(silenceStart) > silenceTimeout || !waitForTimeout(ctx, s.config.Timing.InspectInterval) {
@@ -166,7 +177,7 @@ func (s *Service) retryWhileOnlyCopy(ctx context.Context, name, operation string
 // newRemovalUpdate returns the update that stores the request, which starts the node's drain. It fails like expectSuccessors and checkFailedRebuilds.
 func (s *Service) newRemovalUpdate(ctx context.Context, name string, isGone bool) func(*store.Transaction, *membership.Record) error {
 	return func(txn *store.Transaction, record *membership.Record) error {
-		if !isGone || record.State == membership.Active {
+		if !isGone || store.IsInService(s.store.Nodes.Get(name)) {
 			if err := s.expectSuccessors(txn, name); err != nil {
 				return err
 			}

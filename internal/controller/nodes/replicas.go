@@ -12,6 +12,8 @@ import (
 	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/controller/placement"
 	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/membership"
+	"cirrus.example/cirrus/internal/membership/wire"
 )
 
 // minRedundantCopyCount is the number of copies for which a removal waits even on a full disk.
@@ -125,8 +127,17 @@ func hasCopy(host *clusterv1.NodeRecord, shard *clusterv1.ShardRecord) bool {
 
 // isSilentWithoutDrain reports whether host, which may be nil, is silent but not dead, and is in service again if it returns.
 func isSilentWithoutDrain(host *clusterv1.NodeRecord) bool {
-	isSilent := host.GetState() == clusterv1.NodeState_NODE_STATE_SUSPECT || host.GetState() == clusterv1.NodeState_NODE_STATE_FENCED
-	return isSilent && !host.Draining
+	return isSilent(host) && !host.Draining
+}
+
+func isSilent(host *clusterv1.NodeRecord) bool {
+	return host.GetState() == clusterv1.NodeState_NODE_STATE_SUSPECT || host.GetState() == clusterv1.NodeState_NODE_STATE_FENCED
+}
+
+// mayReturnToService reports whether host, which may be nil, is out of service only because it is silent or unhealthy.
+func mayReturnToService(host *clusterv1.NodeRecord) bool {
+	isAlive := host.GetState() == clusterv1.NodeState_NODE_STATE_ACTIVE || isSilent(host)
+	return isSilentWithoutDrain(host) || isAlive && host.Problem != "" && wire.DecodeRecord(host).Phase == membership.Running && mayHostReturn(host)
 }
 
 // mayHaveSuccessor reports whether a replica of shard, other than the named one, is in service or may return to it.
@@ -137,9 +148,9 @@ func (s *Service) mayHaveSuccessor(hostName string, shard *clusterv1.ShardRecord
 	})
 }
 
-// mayReturnWithOnlyCopy reports whether host is silent but not dead, and has the only copy of a shard that another host is copying.
+// mayReturnWithOnlyCopy reports whether host mayReturnToService, and has the only copy of a shard that another host is copying.
 func (s *Service) mayReturnWithOnlyCopy(host *clusterv1.NodeRecord) bool {
-	return isSilentWithoutDrain(host) && slices.ContainsFunc(s.store.Shards.List(), func(shard *clusterv1.ShardRecord) bool {
+	return mayReturnToService(host) && slices.ContainsFunc(s.store.Shards.List(), func(shard *clusterv1.ShardRecord) bool {
 		return len(shard.Joining) > 0 && hasCopy(host, shard) && s.findSuccessor(host.Name, shard) == nil
 	})
 }

@@ -34,6 +34,8 @@ type Config struct {
 	CheckRegistration func(hostName string) error
 	// ListFailedRebuilds, if set, returns the services whose files the named host lacks. A nil response lists none.
 	ListFailedRebuilds func(ctx context.Context, hostName string) (*hostv1.ListFailedRebuildsResponse, error)
+	// CountRouterSessions, if set, returns the number of sessions between a host and a router.
+	CountRouterSessions func(ctx context.Context, hostName, routerName string) (int, error)
 	// IsUpgradeComplete, if set, reports whether every controller runs this release.
 	IsUpgradeComplete func(context.Context) bool
 	// Metrics may be nil.

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,7 +25,6 @@ import (
 	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/controller/store"
-	"cirrus.example/cirrus/internal/membership"
 	"cirrus.example/cirrus/internal/membership/wire"
 )
 
@@ -44,18 +42,14 @@ type Announcer struct {
 	// ListControllers returns the controllers' cluster addresses.
 	ListControllers func() []string
 
-	// isLocalIP replaces the function of that name in tests. It may be nil.
-	isLocalIP func(net.IP) bool
-
 	// answers maps the name of each node that is being called to its last answer.
 	answers sync.Map
 	// hasAnyMoved is set once a former node has followed this cluster.
 	hasAnyMoved atomic.Bool
 
 	mutex sync.Mutex
-	// routerSeenAt and quorumSeenAt are the last times at which a former router, and enough former
-	// witnesses to renew a lease, may have run. Both start at the first survey.
-	routerSeenAt, quorumSeenAt time.Time
+	// quorumSeenAt is the last time at which enough former witnesses to renew a lease may have run. It starts at the first survey.
+	quorumSeenAt time.Time
 }
 
 type nodeState uint8
@@ -71,9 +65,6 @@ const (
 type answer struct {
 	state nodeState
 	err   error
-	// isFiltered means that a node's cluster port refuses connections, and a firewall may be the cause: the
-	// port has a listener, or the node is a router on another machine or with an open port for clients.
-	isFiltered bool
 }
 
 func (a *Announcer) getAnswer(name string) answer {
@@ -100,8 +91,6 @@ func (a *Announcer) Run(ctx context.Context) error {
 
 func (a *Announcer) relocateNode(ctx context.Context, name string) {
 	defer a.answers.Delete(name)
-	// refusedSince is zero unless the last connection was refused.
-	var refusedSince time.Time
 	for interval := minAnnounceInterval; ctx.Err() == nil; interval = min(interval*21/20, maxAnnounceInterval) {
 		record := a.Store.FormerNodes.Get(name)
 		if record == nil {
@@ -115,84 +104,28 @@ func (a *Announcer) relocateNode(ctx context.Context, name string) {
 		} else if connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeFailedPrecondition {
 			last.state = stateRefused
 		}
-		isRefused, localAddress := errors.Is(err, syscall.ECONNREFUSED), a.findDialedLocalAddress(err)
-		if isRefused && record.Node.Role == clusterv1.NodeRole_NODE_ROLE_ROUTER && localAddress == nil {
-			isRefused, last.isFiltered = false, true
-			last.err = fmt.Errorf("%w, so the router is stopped or a firewall rejects this controller; start it, allow this controller, or run cirrus node remove", err)
-		} else if address := record.Node.ClientAddress; isRefused && address != "" && !isRefusingConnections(ctx, address) {
-			isRefused, last.isFiltered = false, true
-			last.err = fmt.Errorf("%w, but %s does not refuse connections, so a firewall may reject this controller", err, address)
-		} else if isRefused && localAddress != nil {
-			if listenerErr := checkNoListener(ctx, record.Node.ClusterAddress, localAddress); listenerErr != nil {
-				isRefused, last.isFiltered = false, true
-				last.err = fmt.Errorf("%w, but %w, so a firewall may reject this controller", err, listenerErr)
-			}
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			last.err = fmt.Errorf("%w, so the node is stopped or a firewall rejects this controller; "+
+				"start it, allow this controller, or run cirrus node remove", err)
 		}
 		a.answers.Store(name, last)
 		if err == nil { // The node is about to restart or to register.
 			interval = minAnnounceInterval
 		}
-		if !isRefused {
-			refusedSince = time.Time{}
-		} else if refusedSince.IsZero() {
-			refusedSince = time.Now()
-		}
-		hasAnswered := err == nil || connect.IsWireError(err)
-		isStopped := (record.IsStopped && !hasAnswered) || (!refusedSince.IsZero() && time.Since(refusedSince) > membership.DefaultTiming().FenceDelay())
 		// The registration reads the record.
-		isObsolete := (isFollowing && a.Store.Nodes.Get(name) != nil) || a.Store.IsRemoved(name, record.Node.JoinTimeUnixMicros)
-		if isObsolete || isStopped != record.IsStopped {
-			a.updateRecord(ctx, record, isObsolete)
+		if (isFollowing && a.Store.Nodes.Get(name) != nil) || a.Store.IsRemoved(name, record.Node.JoinTimeUnixMicros) {
+			a.deleteRecord(ctx, record)
 		}
 		sleepFor(ctx, interval)
 	}
 }
 
-// findDialedLocalAddress returns nil unless dialErr is the failure of a connection to this machine.
-func (a *Announcer) findDialedLocalAddress(dialErr error) *net.TCPAddr {
-	var opErr *net.OpError
-	if !errors.As(dialErr, &opErr) {
-		return nil
-	}
-	isLocal := a.isLocalIP
-	if isLocal == nil {
-		isLocal = isLocalIP
-	}
-	if address, isTCP := opErr.Addr.(*net.TCPAddr); isTCP && isLocal(address.IP) {
-		return address
-	}
-	return nil
-}
-
-func isLocalIP(ip net.IP) bool {
-	addresses, _ := net.InterfaceAddrs() // After an error, only loopback addresses count as local.
-	return ip.IsLoopback() || slices.ContainsFunc(addresses, func(address net.Addr) bool {
-		network, isIP := address.(*net.IPNet)
-		return isIP && network.IP.Equal(ip)
-	})
-}
-
-func isRefusingConnections(ctx context.Context, address string) bool {
-	connection, err := (&net.Dialer{Timeout: announceTimeout}).DialContext(ctx, "tcp", address)
-	if err == nil {
-		connection.Close()
-	}
-	return errors.Is(err, syscall.ECONNREFUSED)
-}
-
-// updateRecord deletes an obsolete record, or else inverts its IsStopped.
-func (a *Announcer) updateRecord(ctx context.Context, record *clusterv1.FormerNodeRecord, isObsolete bool) {
+func (a *Announcer) deleteRecord(ctx context.Context, record *clusterv1.FormerNodeRecord) {
 	txn := a.Store.Begin()
 	a.Store.FormerNodes.Expect(txn, record.Node.Name, record.StoreRevision)
-	if isObsolete {
-		a.Store.FormerNodes.Delete(txn, record.Node.Name)
-	} else {
-		updated := proto.CloneOf(record)
-		updated.IsStopped = !record.IsStopped
-		a.Store.FormerNodes.Put(txn, record.Node.Name, updated)
-	}
+	a.Store.FormerNodes.Delete(txn, record.Node.Name)
 	if _, err := txn.Commit(ctx); err != nil {
-		slog.Debug("cannot update a former node; retrying", "name", record.Node.Name, "error", err)
+		slog.Debug("cannot delete a former node; retrying", "name", record.Node.Name, "error", err)
 	}
 }
 
@@ -222,7 +155,7 @@ func (a *Announcer) AddNodes(ctx context.Context, report *clusterv1.ReportFormer
 		if reported.JoinTimeUnixMicros > stored.GetNode().GetJoinTimeUnixMicros() { // The operator's requests were for an earlier node of this name.
 			updated = &clusterv1.FormerNodeRecord{Node: reported, WitnessCount: updated.WitnessCount}
 		} else if stored.GetNode().GetClusterAddress() != reported.ClusterAddress {
-			updated.Node, updated.IsStopped = reported, false
+			updated.Node = reported
 		}
 		if slices.Contains(report.Witnesses, reported.Name) {
 			updated.WitnessCount = uint32(len(report.Witnesses))

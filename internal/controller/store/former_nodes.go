@@ -69,9 +69,7 @@ func (s *Store) buildFormerNodes() (records []*clusterv1.FormerNodeRecord) {
 	}
 	for _, record := range unmoved {
 		if !isListed[record.Node.Name] {
-			record = proto.CloneOf(record)
-			record.IsStopped = false
-			records = append(records, record)
+			records = append(records, proto.CloneOf(record))
 		}
 	}
 	return records

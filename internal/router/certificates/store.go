@@ -36,8 +36,8 @@ type Options struct {
 // Store is safe for concurrent use.
 type Store struct {
 	// RefreshDomain, if set before the first handshake, is called before a domain's supplied certificate is used.
-	// It returns the domain's current entry, or nil if it was removed.
-	RefreshDomain func(context.Context, *routing.Domain) *routing.Domain
+	// It returns the domain's current entry, or nil if it was removed. An error fails the handshake.
+	RefreshDomain func(context.Context, *routing.Domain) (*routing.Domain, error)
 
 	table         *routing.Table
 	files         []*keyPairFile
@@ -81,7 +81,10 @@ func (s *Store) BuildTLSConfig() *tls.Config {
 func (s *Store) selectCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 	domain := s.table.GetDomain(routing.NormalizeHost(hello.ServerName))
 	if domain != nil && domain.GetCertificate != nil && s.RefreshDomain != nil {
-		domain = s.RefreshDomain(hello.Context(), domain)
+		var err error
+		if domain, err = s.RefreshDomain(hello.Context(), domain); err != nil {
+			return nil, err
+		}
 	}
 	if domain != nil && domain.GetCertificate != nil {
 		certificate, err := domain.GetCertificate()

@@ -47,6 +47,9 @@ const (
 	// HostServiceListFailedRebuildsProcedure is the fully-qualified name of the HostService's
 	// ListFailedRebuilds RPC.
 	HostServiceListFailedRebuildsProcedure = "/cirrus.host.v1.HostService/ListFailedRebuilds"
+	// HostServiceCountRouterSessionsProcedure is the fully-qualified name of the HostService's
+	// CountRouterSessions RPC.
+	HostServiceCountRouterSessionsProcedure = "/cirrus.host.v1.HostService/CountRouterSessions"
 	// HostServicePrefetchArtifactProcedure is the fully-qualified name of the HostService's
 	// PrefetchArtifact RPC.
 	HostServicePrefetchArtifactProcedure = "/cirrus.host.v1.HostService/PrefetchArtifact"
@@ -88,6 +91,8 @@ type HostServiceClient interface {
 	ReplicateSnapshot(context.Context, *connect.Request[v1.ReplicateSnapshotRequest]) (*connect.Response[v1.ReplicateSnapshotResponse], error)
 	// Returns the services that the host replicates, but whose snapshot or artifact it lacks.
 	ListFailedRebuilds(context.Context, *connect.Request[v1.ListFailedRebuildsRequest]) (*connect.Response[v1.ListFailedRebuildsResponse], error)
+	// CountRouterSessions returns the number of open sessions of one router.
+	CountRouterSessions(context.Context, *connect.Request[v1.CountRouterSessionsRequest]) (*connect.Response[v1.CountRouterSessionsResponse], error)
 	// PrefetchArtifact makes an artifact durable on this host while another builds its snapshot.
 	PrefetchArtifact(context.Context, *connect.Request[v1.PrefetchArtifactRequest]) (*connect.Response[v1.PrefetchArtifactResponse], error)
 	// DescribeSnapshot describes a stored snapshot, or fails with NOT_FOUND.
@@ -131,6 +136,12 @@ func NewHostServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+HostServiceListFailedRebuildsProcedure,
 			connect.WithSchema(hostServiceMethods.ByName("ListFailedRebuilds")),
+			connect.WithClientOptions(opts...),
+		),
+		countRouterSessions: connect.NewClient[v1.CountRouterSessionsRequest, v1.CountRouterSessionsResponse](
+			httpClient,
+			baseURL+HostServiceCountRouterSessionsProcedure,
+			connect.WithSchema(hostServiceMethods.ByName("CountRouterSessions")),
 			connect.WithClientOptions(opts...),
 		),
 		prefetchArtifact: connect.NewClient[v1.PrefetchArtifactRequest, v1.PrefetchArtifactResponse](
@@ -180,16 +191,17 @@ func NewHostServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 
 // hostServiceClient implements HostServiceClient.
 type hostServiceClient struct {
-	buildSnapshot      *connect.Client[v1.BuildSnapshotRequest, v1.BuildSnapshotResponse]
-	replicateSnapshot  *connect.Client[v1.ReplicateSnapshotRequest, v1.ReplicateSnapshotResponse]
-	listFailedRebuilds *connect.Client[v1.ListFailedRebuildsRequest, v1.ListFailedRebuildsResponse]
-	prefetchArtifact   *connect.Client[v1.PrefetchArtifactRequest, v1.PrefetchArtifactResponse]
-	describeSnapshot   *connect.Client[v1.DescribeSnapshotRequest, v1.StartDecision]
-	applyRecord        *connect.Client[v1.ApplyRecordRequest, v1.ApplyRecordResponse]
-	listLeases         *connect.Client[v1.ListLeasesRequest, v1.ListLeasesResponse]
-	listInstances      *connect.Client[v1.ListInstancesRequest, v1.ListInstancesResponse]
-	readLogs           *connect.Client[v1.ReadLogsRequest, v1.ReadLogsResponse]
-	readRequestLog     *connect.Client[v1.ReadLogsRequest, v1.ReadLogsResponse]
+	buildSnapshot       *connect.Client[v1.BuildSnapshotRequest, v1.BuildSnapshotResponse]
+	replicateSnapshot   *connect.Client[v1.ReplicateSnapshotRequest, v1.ReplicateSnapshotResponse]
+	listFailedRebuilds  *connect.Client[v1.ListFailedRebuildsRequest, v1.ListFailedRebuildsResponse]
+	countRouterSessions *connect.Client[v1.CountRouterSessionsRequest, v1.CountRouterSessionsResponse]
+	prefetchArtifact    *connect.Client[v1.PrefetchArtifactRequest, v1.PrefetchArtifactResponse]
+	describeSnapshot    *connect.Client[v1.DescribeSnapshotRequest, v1.StartDecision]
+	applyRecord         *connect.Client[v1.ApplyRecordRequest, v1.ApplyRecordResponse]
+	listLeases          *connect.Client[v1.ListLeasesRequest, v1.ListLeasesResponse]
+	listInstances       *connect.Client[v1.ListInstancesRequest, v1.ListInstancesResponse]
+	readLogs            *connect.Client[v1.ReadLogsRequest, v1.ReadLogsResponse]
+	readRequestLog      *connect.Client[v1.ReadLogsRequest, v1.ReadLogsResponse]
 }
 
 // BuildSnapshot calls cirrus.host.v1.HostService.BuildSnapshot.
@@ -205,6 +217,11 @@ func (c *hostServiceClient) ReplicateSnapshot(ctx context.Context, req *connect.
 // ListFailedRebuilds calls cirrus.host.v1.HostService.ListFailedRebuilds.
 func (c *hostServiceClient) ListFailedRebuilds(ctx context.Context, req *connect.Request[v1.ListFailedRebuildsRequest]) (*connect.Response[v1.ListFailedRebuildsResponse], error) {
 	return c.listFailedRebuilds.CallUnary(ctx, req)
+}
+
+// CountRouterSessions calls cirrus.host.v1.HostService.CountRouterSessions.
+func (c *hostServiceClient) CountRouterSessions(ctx context.Context, req *connect.Request[v1.CountRouterSessionsRequest]) (*connect.Response[v1.CountRouterSessionsResponse], error) {
+	return c.countRouterSessions.CallUnary(ctx, req)
 }
 
 // PrefetchArtifact calls cirrus.host.v1.HostService.PrefetchArtifact.
@@ -254,6 +271,8 @@ type HostServiceHandler interface {
 	ReplicateSnapshot(context.Context, *connect.Request[v1.ReplicateSnapshotRequest]) (*connect.Response[v1.ReplicateSnapshotResponse], error)
 	// Returns the services that the host replicates, but whose snapshot or artifact it lacks.
 	ListFailedRebuilds(context.Context, *connect.Request[v1.ListFailedRebuildsRequest]) (*connect.Response[v1.ListFailedRebuildsResponse], error)
+	// CountRouterSessions returns the number of open sessions of one router.
+	CountRouterSessions(context.Context, *connect.Request[v1.CountRouterSessionsRequest]) (*connect.Response[v1.CountRouterSessionsResponse], error)
 	// PrefetchArtifact makes an artifact durable on this host while another builds its snapshot.
 	PrefetchArtifact(context.Context, *connect.Request[v1.PrefetchArtifactRequest]) (*connect.Response[v1.PrefetchArtifactResponse], error)
 	// DescribeSnapshot describes a stored snapshot, or fails with NOT_FOUND.
@@ -293,6 +312,12 @@ func NewHostServiceHandler(svc HostServiceHandler, opts ...connect.HandlerOption
 		HostServiceListFailedRebuildsProcedure,
 		svc.ListFailedRebuilds,
 		connect.WithSchema(hostServiceMethods.ByName("ListFailedRebuilds")),
+		connect.WithHandlerOptions(opts...),
+	)
+	hostServiceCountRouterSessionsHandler := connect.NewUnaryHandler(
+		HostServiceCountRouterSessionsProcedure,
+		svc.CountRouterSessions,
+		connect.WithSchema(hostServiceMethods.ByName("CountRouterSessions")),
 		connect.WithHandlerOptions(opts...),
 	)
 	hostServicePrefetchArtifactHandler := connect.NewUnaryHandler(
@@ -345,6 +370,8 @@ func NewHostServiceHandler(svc HostServiceHandler, opts ...connect.HandlerOption
 			hostServiceReplicateSnapshotHandler.ServeHTTP(w, r)
 		case HostServiceListFailedRebuildsProcedure:
 			hostServiceListFailedRebuildsHandler.ServeHTTP(w, r)
+		case HostServiceCountRouterSessionsProcedure:
+			hostServiceCountRouterSessionsHandler.ServeHTTP(w, r)
 		case HostServicePrefetchArtifactProcedure:
 			hostServicePrefetchArtifactHandler.ServeHTTP(w, r)
 		case HostServiceDescribeSnapshotProcedure:
@@ -378,6 +405,10 @@ func (UnimplementedHostServiceHandler) ReplicateSnapshot(context.Context, *conne
 
 func (UnimplementedHostServiceHandler) ListFailedRebuilds(context.Context, *connect.Request[v1.ListFailedRebuildsRequest]) (*connect.Response[v1.ListFailedRebuildsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.host.v1.HostService.ListFailedRebuilds is not implemented"))
+}
+
+func (UnimplementedHostServiceHandler) CountRouterSessions(context.Context, *connect.Request[v1.CountRouterSessionsRequest]) (*connect.Response[v1.CountRouterSessionsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.host.v1.HostService.CountRouterSessions is not implemented"))
 }
 
 func (UnimplementedHostServiceHandler) PrefetchArtifact(context.Context, *connect.Request[v1.PrefetchArtifactRequest]) (*connect.Response[v1.PrefetchArtifactResponse], error) {
