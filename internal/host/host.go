@@ -113,7 +113,7 @@ func (h *host) createComponents(ctx context.Context, dataKey *seal.Key) error {
 		return err
 	})
 	h.usage.CollectUsage = func() { h.shell.MeterInstances() }
-	if err := h.usage.LoadBacklog(filepath.Join(h.config.DataDir, "usage-v1")); err != nil {
+	if err := h.usage.LoadBacklog(h.config.DataDir); err != nil {
 		slog.Warn("the unreported usage of the previous process is lost", "error", err)
 	}
 	var err error

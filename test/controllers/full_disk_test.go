@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,32 +20,22 @@ import (
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/test/harness"
 	"cirrus.example/cirrus/test/harness/knownbug"
+	"cirrus.example/cirrus/test/harness/smalldisk"
 )
 
 // moveToSmallDisk gives a node that is not running a file system of 16 MiB, or 256 MiB for a controller.
 // It returns a function that takes all free blocks.
 func (m *machine) moveToSmallDisk() (fillDisk func()) {
 	t := m.site.t
-	if os.Geteuid() != 0 {
-		t.Skip("mounting a small file system needs root")
-	}
 	diskSize := 16 << 20
 	if m.role == pki.RoleController {
 		diskSize = 256 << 20 // etcd preallocates two log segments of 64 MB
 	}
 	require.NoError(t, os.Rename(m.dataDir, m.dataDir+".joined"))
 	require.NoError(t, os.Mkdir(m.dataDir, 0o700))
-	require.NoError(t, syscall.Mount("tmpfs", m.dataDir, "tmpfs", 0, fmt.Sprintf("size=%d,mode=0700", diskSize)))
-	t.Cleanup(func() { require.NoError(t, syscall.Unmount(m.dataDir, syscall.MNT_DETACH)) })
+	fillDisk = smalldisk.Mount(t, m.dataDir, diskSize)
 	require.NoError(t, os.CopyFS(m.dataDir, os.DirFS(m.dataDir+".joined")))
-	filler, err := os.Create(filepath.Join(m.dataDir, "filler"))
-	require.NoError(t, err)
-	t.Cleanup(func() { filler.Close() })
-	zeros := make([]byte, diskSize)
-	return func() {
-		_, err := filler.Write(zeros)
-		require.ErrorIs(t, err, syscall.ENOSPC)
-	}
+	return fillDisk
 }
 
 func TestRouterWithAFullDiskMovesToARestoredCluster(t *testing.T) {

@@ -1027,7 +1027,11 @@ type ReportUsageRequest struct {
 	// Starts at 1 for each reporter_id.
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// At most 1,000 entries, with distinct keys. Omit services without activity.
-	Services      []*ServiceUsage `protobuf:"bytes,3,rep,name=services,proto3" json:"services,omitempty"`
+	Services []*ServiceUsage `protobuf:"bytes,3,rep,name=services,proto3" json:"services,omitempty"`
+	// When the process of reporter_id started. Zero in a report of an earlier release.
+	ReporterStartUnixMillis int64 `protobuf:"varint,4,opt,name=reporter_start_unix_millis,json=reporterStartUnixMillis,proto3" json:"reporter_start_unix_millis,omitempty"`
+	// A later process has loaded the report from its disk.
+	IsFromBacklog bool `protobuf:"varint,5,opt,name=is_from_backlog,json=isFromBacklog,proto3" json:"is_from_backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1081,6 +1085,20 @@ func (x *ReportUsageRequest) GetServices() []*ServiceUsage {
 		return x.Services
 	}
 	return nil
+}
+
+func (x *ReportUsageRequest) GetReporterStartUnixMillis() int64 {
+	if x != nil {
+		return x.ReporterStartUnixMillis
+	}
+	return 0
+}
+
+func (x *ReportUsageRequest) GetIsFromBacklog() bool {
+	if x != nil {
+		return x.IsFromBacklog
+	}
+	return false
 }
 
 type ServiceUsage struct {
@@ -1778,12 +1796,14 @@ const file_cluster_v1_cluster_proto_rawDesc = "" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\"%\n" +
 	"\x0fGetBlobResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\x8e\x01\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xf3\x01\n" +
 	"\x12ReportUsageRequest\x12\x1f\n" +
 	"\vreporter_id\x18\x01 \x01(\tR\n" +
 	"reporterId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12;\n" +
-	"\bservices\x18\x03 \x03(\v2\x1f.cirrus.cluster.v1.ServiceUsageR\bservices\"\xe0\x01\n" +
+	"\bservices\x18\x03 \x03(\v2\x1f.cirrus.cluster.v1.ServiceUsageR\bservices\x12;\n" +
+	"\x1areporter_start_unix_millis\x18\x04 \x01(\x03R\x17reporterStartUnixMillis\x12&\n" +
+	"\x0fis_from_backlog\x18\x05 \x01(\bR\risFromBacklog\"\xe0\x01\n" +
 	"\fServiceUsage\x12\x1f\n" +
 	"\vservice_key\x18\x01 \x01(\tR\n" +
 	"serviceKey\x12#\n" +

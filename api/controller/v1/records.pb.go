@@ -951,10 +951,14 @@ type UsageCursor struct {
 	StoreRevision int64                  `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
 	ReporterId    string                 `protobuf:"bytes,2,opt,name=reporter_id,json=reporterId,proto3" json:"reporter_id,omitempty"`
 	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// The cursors of the host's earlier reporter IDs, most recent first. They have only reporter_id and sequence.
+	// The cursors of the host's earlier reporter IDs, most recent first. They lack store_revision and the next two fields.
 	PreviousCursors []*UsageCursor `protobuf:"bytes,4,rep,name=previous_cursors,json=previousCursors,proto3" json:"previous_cursors,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The latest reporter_start_unix_millis of the cursors that have left previous_cursors.
+	EvictedStartUnixMillis int64 `protobuf:"varint,5,opt,name=evicted_start_unix_millis,json=evictedStartUnixMillis,proto3" json:"evicted_start_unix_millis,omitempty"`
+	// That of the reports, or the controller's time if that is earlier.
+	ReporterStartUnixMillis int64 `protobuf:"varint,6,opt,name=reporter_start_unix_millis,json=reporterStartUnixMillis,proto3" json:"reporter_start_unix_millis,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *UsageCursor) Reset() {
@@ -1013,6 +1017,20 @@ func (x *UsageCursor) GetPreviousCursors() []*UsageCursor {
 		return x.PreviousCursors
 	}
 	return nil
+}
+
+func (x *UsageCursor) GetEvictedStartUnixMillis() int64 {
+	if x != nil {
+		return x.EvictedStartUnixMillis
+	}
+	return 0
+}
+
+func (x *UsageCursor) GetReporterStartUnixMillis() int64 {
+	if x != nil {
+		return x.ReporterStartUnixMillis
+	}
+	return 0
 }
 
 // DrainCancellationRecord is rewritten by each cancellation of a drain. Key: the node's name.
@@ -1355,13 +1373,15 @@ const file_controller_v1_records_proto_rawDesc = "" +
 	"wake_count\x18\x03 \x01(\x03R\twakeCount\x12)\n" +
 	"\x10instance_seconds\x18\x04 \x01(\x01R\x0finstanceSeconds\x123\n" +
 	"\x16wake_times_unix_millis\x18\x05 \x03(\x03R\x13wakeTimesUnixMillis\x122\n" +
-	"\x15wake_latencies_micros\x18\x06 \x03(\rR\x13wakeLatenciesMicros\"\xbf\x01\n" +
+	"\x15wake_latencies_micros\x18\x06 \x03(\rR\x13wakeLatenciesMicros\"\xb7\x02\n" +
 	"\vUsageCursor\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x1f\n" +
 	"\vreporter_id\x18\x02 \x01(\tR\n" +
 	"reporterId\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12L\n" +
-	"\x10previous_cursors\x18\x04 \x03(\v2!.cirrus.controller.v1.UsageCursorR\x0fpreviousCursors\"@\n" +
+	"\x10previous_cursors\x18\x04 \x03(\v2!.cirrus.controller.v1.UsageCursorR\x0fpreviousCursors\x129\n" +
+	"\x19evicted_start_unix_millis\x18\x05 \x01(\x03R\x16evictedStartUnixMillis\x12;\n" +
+	"\x1areporter_start_unix_millis\x18\x06 \x01(\x03R\x17reporterStartUnixMillis\"@\n" +
 	"\x17DrainCancellationRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\"\x86\x01\n" +
 	"\n" +

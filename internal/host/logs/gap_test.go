@@ -1,7 +1,6 @@
 package logs
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/model/naming"
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestLinesThatCannotBeWrittenAreReported(t *testing.T) {
@@ -52,22 +50,4 @@ func TestNoticeIsWrittenWithoutFurtherOutput(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		require.Equal(t, []string{"dropped 2 lines: the host could not write them to its disk"}, readTexts(t, openTestStore(t, directory), "web"))
 	})
-}
-
-func TestCountOfDroppedLinesSurvivesARestart(t *testing.T) {
-	directory, movedDirectory := t.TempDir(), filepath.Join(t.TempDir(), "moved")
-	store := openTestStore(t, directory)
-	store.AppendMessage("web", 1, "before")
-	store.Flush()
-	require.NoError(t, os.Rename(directory, movedDirectory)) // All further writes of store fail.
-	store.AppendMessage("web", 1, "dropped")
-	store.Flush()
-
-	texts := readTexts(t, openTestStore(t, movedDirectory), "web")
-	require.Contains(t, texts, "before")
-	var violation error
-	if len(texts) == 1 {
-		violation = errors.New("the log has neither the second line nor a notice")
-	}
-	knownbug.Expect(t, "a host that exits with a full disk loses its count of dropped lines", violation)
 }

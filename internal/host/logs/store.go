@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/model/naming"
+	"cirrus.example/cirrus/internal/util/reservedfile"
 )
 
 const (
@@ -48,6 +49,8 @@ type Store struct {
 	fileMutex sync.Mutex
 	// gaps has the services whose files do not yet report a failed write. fileMutex guards it.
 	gaps map[naming.ServiceIdentity]gap
+	// gapFile keeps gaps across a restart. fileMutex guards it.
+	gapFile *reservedfile.File
 
 	mutex            sync.Mutex
 	unwritten        map[naming.ServiceIdentity]*buffer
@@ -62,14 +65,18 @@ func Open(directory string) (*Store, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, fmt.Errorf("open log store: %w", err)
 	}
-	return &Store{
+	store := &Store{
 		directory:   directory,
 		warnings:    rate.Sometimes{Interval: time.Minute},
 		gaps:        map[naming.ServiceIdentity]gap{},
 		unwritten:   map[naming.ServiceIdentity]*buffer{},
 		deleteTimes: map[naming.ServiceIdentity]time.Time{},
 		followers:   map[naming.ServiceIdentity][]*Follower{},
-	}, nil
+	}
+	if err := store.loadGaps(filepath.Dir(directory)); err != nil {
+		slog.Warn("the previous process's counts of dropped lines are lost", "error", err)
+	}
+	return store, nil
 }
 
 func (s *Store) formatPath(service naming.ServiceIdentity, suffix string) string {
@@ -101,6 +108,7 @@ func (s *Store) appendEncoded(service naming.ServiceIdentity, encoded []byte) {
 func (s *Store) Flush() {
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
+	defer s.saveGaps()
 	s.mutex.Lock()
 	s.isFlushScheduled = false
 	services := slices.Collect(maps.Keys(s.unwritten))

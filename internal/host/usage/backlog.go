@@ -13,8 +13,8 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
-	"cirrus.example/cirrus/internal/util/atomicfile"
 	"cirrus.example/cirrus/internal/util/checkedfile"
+	"cirrus.example/cirrus/internal/util/reservedfile"
 )
 
 // A pending report causes a save after firstSaveDelay, and then one every saveInterval.
@@ -23,24 +23,35 @@ const (
 	saveInterval   = 5 * time.Second
 )
 
-// LoadBacklog queues the reports that an earlier process saved at path, and makes the meter save
+const (
+	backlogName = "usage-v2"
+	// legacyBacklogName has the same content as backlogName, in a checkedfile.
+	legacyBacklogName = "usage-v1"
+	// reservedBacklogSize holds about 3,000 services with all wake samples.
+	reservedBacklogSize = 1 << 20
+)
+
+// LoadBacklog queues the reports that earlier processes saved in directory, and makes the meter save
 // there too. Call it before any other method. After an error, the meter works without those reports.
-func (m *Meter) LoadBacklog(path string) error {
-	m.backlogPath = path
-	content, err := checkedfile.Read(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+func (m *Meter) LoadBacklog(directory string) (err error) {
+	m.backlog, err = reservedfile.Open(filepath.Join(directory, backlogName), reservedBacklogSize)
+	legacyPath := filepath.Join(directory, legacyBacklogName)
+	if content, legacyError := checkedfile.Read(legacyPath); !errors.Is(legacyError, fs.ErrNotExist) {
+		m.legacyPath, err = legacyPath, errors.Join(err, legacyError, m.queueReports(content))
 	}
+	return errors.Join(err, m.queueReports(m.backlog.GetContent()))
+}
+
+func (m *Meter) queueReports(content []byte) error {
 	for reader := bytes.NewReader(content); reader.Len() > 0; {
 		report := &clusterv1.ReportUsageRequest{}
 		if err := protodelim.UnmarshalFrom(reader, report); err != nil {
 			return err
 		}
-		// A controller of an earlier release recognizes a repetition only under a host's latest reporter ID.
-		m.reporterID, m.sequence, m.isResumed = report.ReporterId, report.Sequence, true
+		report.IsFromBacklog = true
 		m.unconfirmed = append(m.unconfirmed, report)
 	}
-	return err
+	return nil
 }
 
 // SaveBacklog stores the usage that no controller has confirmed, for the next process.
@@ -67,41 +78,25 @@ func (m *Meter) sendAndSaveLocked(ctx context.Context, report *clusterv1.ReportU
 	}
 }
 
-func (m *Meter) saveBacklogLocked() error {
-	m.mutex.Lock()
-	reports := slices.Concat(m.unconfirmed, m.buildReportsLocked())
-	m.mutex.Unlock()
-	if m.backlogPath == "" || len(reports) == 0 {
-		return nil
-	}
+func (m *Meter) saveBacklogLocked() (err error) {
 	var content bytes.Buffer
-	for _, report := range reports {
-		if _, err := protodelim.MarshalTo(&content, report); err != nil {
-			return err
-		}
+	m.mutex.Lock()
+	for _, report := range slices.Concat(m.unconfirmed, m.unsent) {
+		_, marshalError := protodelim.MarshalTo(&content, report)
+		err = errors.Join(err, marshalError)
 	}
-	return checkedfile.Write(m.backlogPath, content.Bytes())
+	m.mutex.Unlock()
+	return errors.Join(err, m.storeBacklogLocked(content.Bytes()))
 }
 
-// replaceOutdatedBacklogLocked removes a file that it cannot rewrite, so that a full disk blocks no report.
-func (m *Meter) replaceOutdatedBacklogLocked() error {
-	if m.isBacklogOutdated && m.saveBacklogLocked() != nil {
-		if err := m.removeBacklogLocked(); err != nil {
-			return err
-		}
-	}
-	m.isBacklogOutdated = false
-	return nil
-}
-
-func (m *Meter) hasBacklog() bool {
-	_, err := os.Stat(m.backlogPath)
-	return err == nil
-}
-
-func (m *Meter) removeBacklogLocked() error {
-	if !m.hasBacklog() { // On a read-only file system, Remove fails with EROFS even if the file is absent.
+func (m *Meter) storeBacklogLocked(content []byte) error {
+	if m.backlog == nil {
 		return nil
 	}
-	return errors.Join(os.Remove(m.backlogPath), atomicfile.SyncDirectory(filepath.Dir(m.backlogPath)))
+	if err := m.backlog.Write(content); err != nil || m.legacyPath == "" {
+		return err
+	}
+	legacyPath := m.legacyPath
+	m.legacyPath = "" // If the file remains, the next process only repeats its reports.
+	return os.Remove(legacyPath)
 }

@@ -1,6 +1,7 @@
 package usage
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,13 +13,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protodelim"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	controllerusage "cirrus.example/cirrus/internal/controller/usage"
 	"cirrus.example/cirrus/internal/model/naming"
 	"cirrus.example/cirrus/internal/util/checkedfile"
-	"cirrus.example/cirrus/test/harness/knownbug"
+	"cirrus.example/cirrus/internal/util/reservedfile"
 )
 
 // fakeLedger recognizes repeated reports as a controller does.
@@ -38,7 +40,7 @@ func (l *fakeLedger) addReport(_ context.Context, report *clusterv1.ReportUsageR
 }
 
 func TestRestartsDuringAnOutageNeitherLoseNorDuplicateUsage(t *testing.T) {
-	path, random, ledger, lossProbability := filepath.Join(t.TempDir(), "backlog"), rand.New(rand.NewPCG(1, 1)), &fakeLedger{}, 0.25
+	path, random, ledger, lossProbability := t.TempDir(), rand.New(rand.NewPCG(1, 1)), &fakeLedger{}, 0.25
 	startMeter := func() *Meter {
 		meter := NewMeter(func(ctx context.Context, report *clusterv1.ReportUsageRequest) error {
 			if random.Float64() < lossProbability || ledger.addReport(ctx, report) != nil || random.Float64() < lossProbability {
@@ -70,18 +72,17 @@ func TestRestartsDuringAnOutageNeitherLoseNorDuplicateUsage(t *testing.T) {
 	lossProbability = 0
 	require.NoError(t, meter.Report(t.Context()))
 	require.Equal(t, expectedCount, ledger.requestCount)
-	require.NoFileExists(t, path)
+	requireEmptyBacklog(t, path)
 }
 
 func TestOutdatedOrCorruptBacklogHidesNoLaterUsage(t *testing.T) {
 	for _, isCorrupt := range []bool{false, true} {
-		path, ledger := filepath.Join(t.TempDir(), "backlog"), &fakeLedger{}
+		path, ledger := t.TempDir(), &fakeLedger{}
 		meter := NewMeter(ledger.addReport)
 		require.NoError(t, meter.LoadBacklog(path))
 		meter.AddConsumption("web", time.Second, 1)
 		require.NoError(t, meter.SaveBacklog())
-		content, err := os.ReadFile(path)
-		require.NoError(t, err)
+		image := copyDirectory(t, path)
 		for range 2 {
 			meter.AddConsumption("web", time.Second, 1)
 			require.NoError(t, meter.Report(t.Context()))
@@ -89,11 +90,11 @@ func TestOutdatedOrCorruptBacklogHidesNoLaterUsage(t *testing.T) {
 
 		var expectedError error
 		if isCorrupt {
-			content, expectedError = content[:len(content)-1], checkedfile.ErrCorrupt
+			expectedError = reservedfile.ErrCorrupt
+			require.NoError(t, os.Truncate(filepath.Join(image, backlogName+".1"), 40))
 		}
-		require.NoError(t, os.WriteFile(path, content, 0o600))
 		meter = NewMeter(ledger.addReport)
-		require.ErrorIs(t, meter.LoadBacklog(path), expectedError)
+		require.ErrorIs(t, meter.LoadBacklog(image), expectedError)
 		meter.AddConsumption("web", time.Second, 1)
 		require.NoError(t, meter.Report(t.Context()))
 		require.EqualValues(t, 4, ledger.requestCount)
@@ -102,7 +103,7 @@ func TestOutdatedOrCorruptBacklogHidesNoLaterUsage(t *testing.T) {
 
 func TestCrashDuringAReportKeepsSavedUsage(t *testing.T) {
 	for _, isDelivered := range []bool{false, true} {
-		path, ledger := filepath.Join(t.TempDir(), "backlog"), &fakeLedger{}
+		path, ledger := t.TempDir(), &fakeLedger{}
 		meter := NewMeter(func(context.Context, *clusterv1.ReportUsageRequest) error { return context.DeadlineExceeded })
 		require.NoError(t, meter.LoadBacklog(path))
 		for range 3 {
@@ -136,21 +137,31 @@ func (l *fakeLedger) checkRequestCount(expectedCount uint64) error {
 
 // saveOneRequest returns the path of a backlog with one unreported request.
 func saveOneRequest(t *testing.T) string {
-	path, meter := filepath.Join(t.TempDir(), "backlog"), NewMeter(nil)
+	path, meter := t.TempDir(), NewMeter(nil)
 	require.NoError(t, meter.LoadBacklog(path))
 	meter.AddConsumption("web", time.Second, 1)
 	require.NoError(t, meter.SaveBacklog())
 	return path
 }
 
-// captureImage returns a function that restores the current content of path, and starts a meter that reports one new request.
+func copyDirectory(t *testing.T, path string) string {
+	copied := t.TempDir()
+	require.NoError(t, os.CopyFS(copied, os.DirFS(path)))
+	return copied
+}
+
+func requireEmptyBacklog(t *testing.T, path string) {
+	meter := NewMeter(nil)
+	require.NoError(t, meter.LoadBacklog(path))
+	require.Empty(t, meter.unconfirmed)
+}
+
+// captureImage returns a function that starts a meter on the current content of path, which reports one new request.
 func captureImage(t *testing.T, path string, ledger *fakeLedger) (restartFromImage func()) {
-	content, err := os.ReadFile(path)
-	require.NoError(t, err)
+	image := copyDirectory(t, path)
 	return func() {
-		require.NoError(t, os.WriteFile(path, content, 0o600))
 		meter := NewMeter(ledger.addReport)
-		require.NoError(t, meter.LoadBacklog(path))
+		require.NoError(t, meter.LoadBacklog(copyDirectory(t, image)))
 		meter.AddConsumption("web", time.Second, 1)
 		require.NoError(t, meter.Report(t.Context()))
 	}
@@ -175,25 +186,54 @@ func TestRollbackToTheBacklogOfTwoProcessesRepeatsNoUsage(t *testing.T) {
 	require.NoError(t, meter.Report(t.Context()))
 	require.NoError(t, ledger.checkRequestCount(2))
 	restartFromImage()
-	knownbug.Expect(t, "a rollback of a host's disk repeats usage that was saved under an earlier reporter ID", ledger.checkRequestCount(3))
+	require.NoError(t, ledger.checkRequestCount(3))
 }
 
-func TestUsageSurvivesARestartWithAnUnwritableDisk(t *testing.T) {
-	path, ledger := filepath.Join(t.TempDir(), "absent", "backlog"), &fakeLedger{}
-	meter := NewMeter(func(context.Context, *clusterv1.ReportUsageRequest) error { return context.DeadlineExceeded })
-	require.NoError(t, meter.LoadBacklog(path))
-	meter.AddConsumption("web", time.Second, 1)
-	require.ErrorIs(t, meter.Report(t.Context()), os.ErrNotExist)
+func TestRollbackPastManyProcessesRepeatsNoUsage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const processCount = 40
+		path, ledger := t.TempDir(), &fakeLedger{}
+		for range processCount { // during an outage of the controllers
+			time.Sleep(time.Second)
+			meter := NewMeter(nil)
+			require.NoError(t, meter.LoadBacklog(path))
+			meter.AddConsumption("web", time.Second, 1)
+			require.NoError(t, meter.SaveBacklog())
+		}
+		restartFromImage := captureImage(t, path, ledger)
+		for restartCount := range uint64(20) {
+			time.Sleep(time.Second)
+			restartFromImage()
+			require.NoError(t, ledger.checkRequestCount(processCount+restartCount+1))
+		}
 
-	successor := NewMeter(ledger.addReport)
-	require.NoError(t, successor.LoadBacklog(path))
-	require.NoError(t, successor.Report(t.Context()))
-	knownbug.Expect(t, "a host that cannot write its backlog loses unreported usage at its exit", ledger.checkRequestCount(1))
+		meter := NewMeter(ledger.addReport)
+		meter.startTime = time.Unix(1, 0)
+		meter.AddConsumption("web", time.Second, 1)
+		require.NoError(t, meter.Report(t.Context()))
+		require.NoError(t, ledger.checkRequestCount(processCount+21), "a running process counts whatever its clock says")
+	})
+}
+
+func TestBacklogOfAnEarlierReleaseIsReported(t *testing.T) {
+	path, ledger := t.TempDir(), &fakeLedger{}
+	var content bytes.Buffer
+	_, err := protodelim.MarshalTo(&content, &clusterv1.ReportUsageRequest{
+		ReporterId: "earlier", Sequence: 3, Services: []*clusterv1.ServiceUsage{{ServiceKey: "web", RequestCount: 5}},
+	})
+	require.NoError(t, err)
+	require.NoError(t, checkedfile.Write(filepath.Join(path, "usage-v1"), content.Bytes()))
+	meter := NewMeter(nil)
+	require.NoError(t, meter.LoadBacklog(path))
+	require.NoError(t, meter.SaveBacklog())
+	require.NoFileExists(t, filepath.Join(path, "usage-v1"))
+	captureImage(t, path, ledger)()
+	require.NoError(t, ledger.checkRequestCount(6))
 }
 
 func TestUsageIsSavedWhileAReportIsPending(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		path, ledger := filepath.Join(t.TempDir(), "backlog"), &fakeLedger{}
+		path, ledger := t.TempDir(), &fakeLedger{}
 		// successor loads the file as a crash at the end of the call leaves it.
 		successor := NewMeter(ledger.addReport)
 		meter := NewMeter(func(context.Context, *clusterv1.ReportUsageRequest) error {
@@ -212,7 +252,7 @@ func TestUsageIsSavedWhileAReportIsPending(t *testing.T) {
 func TestUsageDuringAPendingReportIsCountedOnce(t *testing.T) {
 	for _, hasCrashed := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			path, ledger := filepath.Join(t.TempDir(), "backlog"), &fakeLedger{}
+			path, ledger := t.TempDir(), &fakeLedger{}
 			// successor loads the file as a crash before the delayed reply leaves it.
 			successor, requestCounts := NewMeter(ledger.addReport), make(chan uint64, 1)
 			meter := NewMeter(func(ctx context.Context, report *clusterv1.ReportUsageRequest) error {
@@ -229,7 +269,7 @@ func TestUsageDuringAPendingReportIsCountedOnce(t *testing.T) {
 			require.NoError(t, meter.LoadBacklog(path))
 			meter.AddConsumption("web", time.Second, 1)
 			require.NoError(t, meter.Report(t.Context()))
-			require.NoFileExists(t, path)
+			requireEmptyBacklog(t, path)
 			meter.send = ledger.addReport
 			if hasCrashed {
 				meter = successor

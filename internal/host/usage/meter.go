@@ -6,15 +6,13 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/model/naming"
+	"cirrus.example/cirrus/internal/util/reservedfile"
 )
 
 // Limits of clusterv1.ReportUsageRequest.
@@ -28,35 +26,43 @@ type Meter struct {
 	// CollectUsage, if set, adds the usage that the meter has yet to receive. It runs before each save during a pending report.
 	CollectUsage func()
 
-	send func(context.Context, *clusterv1.ReportUsageRequest) error
-	// backlogPath is empty if the meter stores nothing.
-	backlogPath string
+	send    func(context.Context, *clusterv1.ReportUsageRequest) error
+	backlog *reservedfile.File // nil if the meter stores nothing
+	// legacyPath is the backlog of an earlier release, until backlog has replaced it.
+	legacyPath string
 
 	reportMutex sync.Mutex
-	reporterID  string
-	sequence    uint64
-	// The reports in unconfirmed may have been counted, so they are repeated unchanged. All have reporterID.
+	// The reports in unconfirmed may have been counted, so they are repeated unchanged. Those of earlier processes come first.
 	unconfirmed []*clusterv1.ReportUsageRequest
-	// isResumed means that reporterID is that of an earlier process.
-	isResumed bool
-	// isBacklogOutdated means that the file may have the usage of unconfirmed under another ID or sequence number.
-	isBacklogOutdated bool
 
 	mutex      sync.Mutex
+	reporterID string
+	startTime  time.Time
+	sequence   uint64
+	// The reports in unsent still grow. Usage never moves to another reporter ID or sequence
+	// number, so a saved copy of any age repeats nothing that a controller has counted.
+	unsent []*clusterv1.ReportUsageRequest
+	// increments indexes the services of unsent.
 	increments map[naming.ServiceIdentity]*clusterv1.ServiceUsage
 }
 
 // NewMeter returns a meter that reports through send.
 func NewMeter(send func(context.Context, *clusterv1.ReportUsageRequest) error) *Meter {
-	return &Meter{send: send, reporterID: rand.Text(), increments: map[naming.ServiceIdentity]*clusterv1.ServiceUsage{}}
+	return &Meter{send: send, reporterID: rand.Text(), startTime: time.Now(), increments: map[naming.ServiceIdentity]*clusterv1.ServiceUsage{}}
 }
 
 func (m *Meter) getIncrementLocked(service naming.ServiceIdentity) *clusterv1.ServiceUsage {
-	increment := m.increments[service]
-	if increment == nil {
-		increment = &clusterv1.ServiceUsage{ServiceKey: string(service)}
-		m.increments[service] = increment
+	if increment := m.increments[service]; increment != nil {
+		return increment
 	}
+	if len(m.increments)%maxServicesPerReport == 0 {
+		m.sequence++
+		m.unsent = append(m.unsent, &clusterv1.ReportUsageRequest{
+			ReporterId: m.reporterID, Sequence: m.sequence, ReporterStartUnixMillis: m.startTime.UnixMilli(),
+		})
+	}
+	increment, report := &clusterv1.ServiceUsage{ServiceKey: string(service)}, m.unsent[len(m.unsent)-1]
+	m.increments[service], report.Services = increment, append(report.Services, increment)
 	return increment
 }
 
@@ -87,27 +93,19 @@ func (m *Meter) Report(ctx context.Context) error {
 	defer m.reportMutex.Unlock()
 	err := m.sendUnconfirmedLocked(ctx)
 	if err == nil {
-		if m.isResumed { // After a rollback of the disk, the next sequence numbers of that ID have already been used.
-			m.reporterID, m.sequence, m.isResumed = rand.Text(), 0, false
-		}
 		m.mutex.Lock()
-		m.unconfirmed = m.buildReportsLocked()
+		m.unconfirmed, m.unsent = m.unsent, nil
 		clear(m.increments)
 		m.mutex.Unlock()
-		m.sequence += uint64(len(m.unconfirmed))
-		m.isBacklogOutdated = m.hasBacklog()
 		err = m.sendUnconfirmedLocked(ctx)
 	}
 	if err != nil {
 		return errors.Join(err, m.saveBacklogLocked())
 	}
-	return m.removeBacklogLocked()
+	return m.storeBacklogLocked(nil)
 }
 
 func (m *Meter) sendUnconfirmedLocked(ctx context.Context) error {
-	if err := m.replaceOutdatedBacklogLocked(); err != nil {
-		return err
-	}
 	for len(m.unconfirmed) > 0 {
 		if err := m.sendAndSaveLocked(ctx, m.unconfirmed[0]); err != nil {
 			return err
@@ -115,13 +113,4 @@ func (m *Meter) sendUnconfirmedLocked(ctx context.Context) error {
 		m.unconfirmed = slices.Delete(m.unconfirmed, 0, 1)
 	}
 	return nil
-}
-
-// buildReportsLocked copies the increments into the reports that follow sequence. It needs both mutexes.
-func (m *Meter) buildReportsLocked() (reports []*clusterv1.ReportUsageRequest) {
-	for services := range slices.Chunk(slices.Collect(maps.Values(m.increments)), maxServicesPerReport) {
-		report := &clusterv1.ReportUsageRequest{ReporterId: m.reporterID, Sequence: m.sequence + uint64(len(reports)) + 1, Services: services}
-		reports = append(reports, proto.CloneOf(report))
-	}
-	return reports
 }
