@@ -90,6 +90,8 @@ type RevisionSpec struct {
 	SecretVersions map[string]uint64 `protobuf:"bytes,7,rep,name=secret_versions,json=secretVersions,proto3" json:"secret_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The variables, secrets and settings whose values came from a configuration file.
 	ConfigFile *v1.ConfigFileKeys `protobuf:"bytes,8,opt,name=config_file,json=configFile,proto3" json:"config_file,omitempty"`
+	// Only in a service's current secrets: the highest version of each secret that the first release may have removed.
+	PossiblyRemovedVersions map[string]uint64 `protobuf:"bytes,45,rep,name=possibly_removed_versions,json=possiblyRemovedVersions,proto3" json:"possibly_removed_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Only revisions of one scope share a snapshot. It identifies the deploy that
 	// last required a new boot, or is empty for the scope of the whole project.
 	SnapshotScope string `protobuf:"bytes,20,opt,name=snapshot_scope,json=snapshotScope,proto3" json:"snapshot_scope,omitempty"`
@@ -193,6 +195,13 @@ func (x *RevisionSpec) GetSecretVersions() map[string]uint64 {
 func (x *RevisionSpec) GetConfigFile() *v1.ConfigFileKeys {
 	if x != nil {
 		return x.ConfigFile
+	}
+	return nil
+}
+
+func (x *RevisionSpec) GetPossiblyRemovedVersions() map[string]uint64 {
+	if x != nil {
+		return x.PossiblyRemovedVersions
 	}
 	return nil
 }
@@ -1283,7 +1292,7 @@ var File_controller_v1_records_proto protoreflect.FileDescriptor
 
 const file_controller_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1bcontroller/v1/records.proto\x12\x14cirrus.controller.v1\x1a\x15cirrus/v1/admin.proto\x1a\x16cirrus/v1/cirrus.proto\"\xee\x06\n" +
+	"\x1bcontroller/v1/records.proto\x12\x14cirrus.controller.v1\x1a\x15cirrus/v1/admin.proto\x1a\x16cirrus/v1/cirrus.proto\"\xb7\b\n" +
 	"\fRevisionSpec\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12'\n" +
 	"\x0fartifact_digest\x18\x02 \x01(\tR\x0eartifactDigest\x12\x14\n" +
@@ -1294,7 +1303,8 @@ const file_controller_v1_records_proto_rawDesc = "" +
 	"\x0esealed_secrets\x18\x06 \x03(\v25.cirrus.controller.v1.RevisionSpec.SealedSecretsEntryR\rsealedSecrets\x12_\n" +
 	"\x0fsecret_versions\x18\a \x03(\v26.cirrus.controller.v1.RevisionSpec.SecretVersionsEntryR\x0esecretVersions\x12:\n" +
 	"\vconfig_file\x18\b \x01(\v2\x19.cirrus.v1.ConfigFileKeysR\n" +
-	"configFile\x12%\n" +
+	"configFile\x12{\n" +
+	"\x19possibly_removed_versions\x18- \x03(\v2?.cirrus.controller.v1.RevisionSpec.PossiblyRemovedVersionsEntryR\x17possiblyRemovedVersions\x12%\n" +
 	"\x0esnapshot_scope\x18\x14 \x01(\tR\rsnapshotScope\x12\x1d\n" +
 	"\n" +
 	"start_mode\x18\x15 \x01(\tR\tstartMode\x12*\n" +
@@ -1309,6 +1319,9 @@ const file_controller_v1_records_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aA\n" +
 	"\x13SecretVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aJ\n" +
+	"\x1cPossiblyRemovedVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"Q\n" +
 	"\tSpecBlock\x12%\n" +
@@ -1419,7 +1432,7 @@ func file_controller_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_controller_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_controller_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_controller_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_controller_v1_records_proto_goTypes = []any{
 	(ArtifactKind)(0),               // 0: cirrus.controller.v1.ArtifactKind
 	(*RevisionSpec)(nil),            // 1: cirrus.controller.v1.RevisionSpec
@@ -1441,30 +1454,32 @@ var file_controller_v1_records_proto_goTypes = []any{
 	nil,                             // 17: cirrus.controller.v1.RevisionSpec.EnvEntry
 	nil,                             // 18: cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
 	nil,                             // 19: cirrus.controller.v1.RevisionSpec.SecretVersionsEntry
-	nil,                             // 20: cirrus.controller.v1.SpecSet.SpecsByRevisionEntry
-	(*v1.Settings)(nil),             // 21: cirrus.v1.Settings
-	(*v1.ConfigFileKeys)(nil),       // 22: cirrus.v1.ConfigFileKeys
-	(*v1.Quota)(nil),                // 23: cirrus.v1.Quota
-	(*v1.Token)(nil),                // 24: cirrus.v1.Token
+	nil,                             // 20: cirrus.controller.v1.RevisionSpec.PossiblyRemovedVersionsEntry
+	nil,                             // 21: cirrus.controller.v1.SpecSet.SpecsByRevisionEntry
+	(*v1.Settings)(nil),             // 22: cirrus.v1.Settings
+	(*v1.ConfigFileKeys)(nil),       // 23: cirrus.v1.ConfigFileKeys
+	(*v1.Quota)(nil),                // 24: cirrus.v1.Quota
+	(*v1.Token)(nil),                // 25: cirrus.v1.Token
 }
 var file_controller_v1_records_proto_depIdxs = []int32{
-	21, // 0: cirrus.controller.v1.RevisionSpec.settings:type_name -> cirrus.v1.Settings
+	22, // 0: cirrus.controller.v1.RevisionSpec.settings:type_name -> cirrus.v1.Settings
 	17, // 1: cirrus.controller.v1.RevisionSpec.env:type_name -> cirrus.controller.v1.RevisionSpec.EnvEntry
 	18, // 2: cirrus.controller.v1.RevisionSpec.sealed_secrets:type_name -> cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
 	19, // 3: cirrus.controller.v1.RevisionSpec.secret_versions:type_name -> cirrus.controller.v1.RevisionSpec.SecretVersionsEntry
-	22, // 4: cirrus.controller.v1.RevisionSpec.config_file:type_name -> cirrus.v1.ConfigFileKeys
-	20, // 5: cirrus.controller.v1.SpecSet.specs_by_revision:type_name -> cirrus.controller.v1.SpecSet.SpecsByRevisionEntry
-	5,  // 6: cirrus.controller.v1.OperationLog.operations:type_name -> cirrus.controller.v1.Operation
-	0,  // 7: cirrus.controller.v1.ArtifactRecord.kind:type_name -> cirrus.controller.v1.ArtifactKind
-	23, // 8: cirrus.controller.v1.ProjectRecord.quota:type_name -> cirrus.v1.Quota
-	24, // 9: cirrus.controller.v1.TokenRecord.token:type_name -> cirrus.v1.Token
-	12, // 10: cirrus.controller.v1.UsageCursor.previous_cursors:type_name -> cirrus.controller.v1.UsageCursor
-	1,  // 11: cirrus.controller.v1.SpecSet.SpecsByRevisionEntry.value:type_name -> cirrus.controller.v1.RevisionSpec
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	23, // 4: cirrus.controller.v1.RevisionSpec.config_file:type_name -> cirrus.v1.ConfigFileKeys
+	20, // 5: cirrus.controller.v1.RevisionSpec.possibly_removed_versions:type_name -> cirrus.controller.v1.RevisionSpec.PossiblyRemovedVersionsEntry
+	21, // 6: cirrus.controller.v1.SpecSet.specs_by_revision:type_name -> cirrus.controller.v1.SpecSet.SpecsByRevisionEntry
+	5,  // 7: cirrus.controller.v1.OperationLog.operations:type_name -> cirrus.controller.v1.Operation
+	0,  // 8: cirrus.controller.v1.ArtifactRecord.kind:type_name -> cirrus.controller.v1.ArtifactKind
+	24, // 9: cirrus.controller.v1.ProjectRecord.quota:type_name -> cirrus.v1.Quota
+	25, // 10: cirrus.controller.v1.TokenRecord.token:type_name -> cirrus.v1.Token
+	12, // 11: cirrus.controller.v1.UsageCursor.previous_cursors:type_name -> cirrus.controller.v1.UsageCursor
+	1,  // 12: cirrus.controller.v1.SpecSet.SpecsByRevisionEntry.value:type_name -> cirrus.controller.v1.RevisionSpec
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_controller_v1_records_proto_init() }
@@ -1478,7 +1493,7 @@ func file_controller_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controller_v1_records_proto_rawDesc), len(file_controller_v1_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

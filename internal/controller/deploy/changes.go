@@ -112,6 +112,9 @@ func (d *Deployer) planSpec(ctx context.Context, a *attempt, project string, req
 	if err != nil {
 		return nil, err
 	}
+	if err := d.checkPossibleRemovals(ctx, a.record, secrets, spec); err != nil {
+		return nil, err
+	}
 	return spec, checkQuota(spec.Settings, quota)
 }
 

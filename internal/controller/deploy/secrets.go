@@ -81,11 +81,12 @@ func (d *Deployer) putCurrentSecrets(ctx context.Context, a *attempt, traffic []
 	if err != nil {
 		return err
 	}
-	for name, version := range findFirstReleaseRemovals(specs, a.record) {
+	addPossibleRemovals(current, specs, a.record, traffic)
+	provenRemovals := findProvenRemovals(specs, a.record)
+	for name, version := range provenRemovals[FindPrimaryRevision(a.record.Traffic)] {
 		current.SecretVersions[name] = cmp.Or(current.SecretVersions[name], version)
 	}
 	if !a.isRollback { // In the first release, an earlier rollback may have undone the removal.
-		provenRemovals := findProvenRemovals(specs, a.record)
 		for _, target := range traffic {
 			mergeSecrets(current, &controllerv1.RevisionSpec{SecretVersions: provenRemovals[target.Revision]})
 		}
@@ -95,7 +96,7 @@ func (d *Deployer) putCurrentSecrets(ctx context.Context, a *attempt, traffic []
 		mergeSecrets(current, initializeSpec(specs[target.Revision], target.Revision))
 	}
 	pruneSecretVersions(current, slices.Collect(maps.Values(specs))...)
-	if !wasEmpty || len(current.SecretVersions) > 0 {
+	if !wasEmpty || len(current.SecretVersions) > 0 || len(current.PossiblyRemovedVersions) > 0 {
 		d.config.Store.Specs.Put(a.txn, formatSecretsKey(a.record.Key), current)
 	}
 	return nil
@@ -179,73 +180,6 @@ func (d *Deployer) readBaseSpec(ctx context.Context, record *clusterv1.ServiceRe
 	specs, err := d.readRetainedSpecs(ctx, record, nil)
 	maps.Copy(base.SecretVersions, specs[primary].GetSecretVersions())
 	return base, err
-}
-
-// findFirstReleaseRemovals returns, by name, the revision that removed each secret that the primary
-// revision lacks. The first release recorded no removals. Only its specs have no config_file.
-// It derived each revision from the primary one, so only a former primary revision can have lost a secret.
-func findFirstReleaseRemovals(specs map[uint64]*controllerv1.RevisionSpec, record *clusterv1.ServiceRecord) map[string]uint64 {
-	removals := map[string]uint64{}
-	primary := FindPrimaryRevision(record.Traffic)
-	history := slices.DeleteFunc(slices.Concat(record.RollbackStack, []uint64{primary}), func(revision uint64) bool {
-		return specs[revision] == nil || specs[revision].ConfigFile != nil
-	})
-	for index, revision := range history {
-		for _, name := range listBaseSecrets(specs, history[:index], revision) {
-			if specs[revision].SealedSecrets[name] == nil && specs[primary].GetSealedSecrets()[name] == nil {
-				removals[name] = max(removals[name], revision)
-			}
-		}
-	}
-	return removals
-}
-
-// findProvenRemovals returns, by revision of the first release and by name, a lower bound of the version of
-// each removal that the revision made or inherited, whichever earlier revision was its base.
-func findProvenRemovals(specs map[uint64]*controllerv1.RevisionSpec, record *clusterv1.ServiceRecord) map[uint64]map[string]uint64 {
-	removals := map[uint64]map[string]uint64{}
-	revisions := slices.Sorted(maps.Keys(specs))
-	for index, revision := range revisions {
-		// Only a deploy prunes revisions, and it retains its own base.
-		isBaseRetained := revision == uint64(index+1) || revision == record.LastRevision
-		if !isBaseRetained || specs[revision].ConfigFile != nil {
-			continue
-		}
-		removals[revision] = map[string]uint64{}
-		for name := range specs[revisions[0]].SealedSecrets {
-			if specs[revision].SealedSecrets[name] != nil {
-				continue
-			}
-			version := revision
-			for _, base := range revisions[:index] {
-				if specs[base].SealedSecrets[name] == nil {
-					version = min(version, removals[base][name])
-				}
-			}
-			if version > 0 {
-				removals[revision][name] = version
-			}
-		}
-	}
-	return removals
-}
-
-// listBaseSecrets returns the names of the secrets in the last of formerPrimaries that predates revision. If all those are
-// pruned, it returns the names whose ciphertext two earlier revisions share, since only a primary revision passed one on.
-func listBaseSecrets(specs map[uint64]*controllerv1.RevisionSpec, formerPrimaries []uint64, revision uint64) (names []string) {
-	for _, base := range slices.Backward(formerPrimaries) {
-		if base < revision {
-			return slices.Collect(maps.Keys(specs[base].SealedSecrets))
-		}
-	}
-	for earlier, spec := range specs {
-		for name, version := range spec.SecretVersions {
-			if version < earlier && earlier < revision && spec.SealedSecrets[name] != nil { // see assignFirstReleaseVersions
-				names = append(names, name)
-			}
-		}
-	}
-	return names
 }
 
 // pruneSecretVersions deletes the versions of the secrets that target has removed, unless a spec in retained has that secret.

@@ -1,10 +1,10 @@
 package deploy
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,7 +15,6 @@ import (
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/controller/store/storetest"
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestRollbackKeepsRemovalOfFirstRelease(t *testing.T) {
@@ -36,7 +35,10 @@ func TestRollbackKeepsRemovalOfFirstRelease(t *testing.T) {
 
 	_, err = d.Rollback(t.Context(), "web", &cirrusv1.RollbackRequest{Revision: "r1"})
 	require.NoError(t, err)
-	next, err := d.planSpec(t.Context(), &attempt{record: s.Services.Get("web")}, "default", &cirrusv1.DeployRequest{})
+	// r3 may descend from r1, which predates REMOVED_BY_R3.
+	_, err = d.planSpec(t.Context(), &attempt{record: s.Services.Get("web")}, "default", &cirrusv1.DeployRequest{})
+	require.ErrorContains(t, err, "were removed: REMOVED_BY_R3;")
+	next, err := d.planSpec(t.Context(), &attempt{record: s.Services.Get("web")}, "default", &cirrusv1.DeployRequest{UnsetEnv: []string{"REMOVED_BY_R3"}})
 	require.NoError(t, err)
 	require.Equal(t, []string{"ADDED_BY_R4", "KEPT"}, slices.Sorted(maps.Keys(next.SealedSecrets)))
 }
@@ -75,9 +77,14 @@ func TestPromotionAppliesSecretOfFirstRelease(t *testing.T) {
 					{Revision: "r2", Percent: percent}, {Revision: fmt.Sprint("r", record.LastRevision), Percent: 100 - percent},
 				}})
 				require.NoError(t, err)
-				next, err := d.planSpec(t.Context(), &attempt{record: s.Services.Get("web")}, "default", &cirrusv1.DeployRequest{})
+				current, err := d.readCurrentSecrets(t.Context(), "web")
 				require.NoError(t, err)
-				require.Equal(t, "new", string(next.SealedSecrets["SECRET"]))
+				require.Equal(t, "new", string(current.SealedSecrets["SECRET"]))
+				expected := "new"
+				if test.ciphertexts[len(test.ciphertexts)-1] == "" { // The last revision may have removed the secret.
+					expected = undecided
+				}
+				require.Equal(t, expected, getInheritedCiphertext(t, d))
 			}
 		})
 	}
@@ -99,31 +106,20 @@ func newFirstReleaseRecord(t *testing.T, s *store.Store, ciphertexts ...string) 
 	return record
 }
 
-func TestRemovalOfFirstReleaseIsFoundWithoutItsBase(t *testing.T) {
-	for secondCiphertext, expected := range map[string]map[string]uint64{"inherited": {"SECRET": 4}, "set by the preview": {}} {
-		s := storetest.Open(t)
-		require.NoError(t, s.CreateCluster(t.Context(), "localhost", 1))
-		record := newFirstReleaseRecord(t, s, "inherited", secondCiphertext, "", "")
-		record.RollbackStack = []uint64{4}
-		specs, err := New(Config{Store: s, Metrics: prometheus.NewRegistry()}).readRetainedSpecs(t.Context(), record, nil)
-		require.NoError(t, err)
-		require.Equal(t, expected, findFirstReleaseRemovals(specs, record))
-	}
-}
-
-// r2 is a preview that inherited the secret from the pruned r1, and r3 removed the secret.
-func TestRemovalOfFirstReleaseIsFoundBesideOnePreview(t *testing.T) {
-	s := storetest.Open(t)
-	require.NoError(t, s.CreateCluster(t.Context(), "localhost", 1))
-	record := newFirstReleaseRecord(t, s, "inherited", "", "")
-	record.RollbackStack = []uint64{3}
-	specs, err := New(Config{Store: s, Metrics: prometheus.NewRegistry()}).readRetainedSpecs(t.Context(), record, nil)
+// r2 is a preview that has the secret, perhaps from the pruned r1. r3 removed the secret, or never had it.
+func TestPossibleRemovalOfFirstReleaseNeedsOneDecision(t *testing.T) {
+	d := newFirstReleaseDeployer(t, map[uint64]string{2: "old", 3: "", 4: ""}, 4, 2, 3)
+	_, err := d.Rollback(t.Context(), "web", &cirrusv1.RollbackRequest{Revision: "r2"})
 	require.NoError(t, err)
-	var violation error
-	if len(findFirstReleaseRemovals(specs, record)) == 0 {
-		violation = errors.New("no removal was found")
-	}
-	knownbug.Expect(t, "the first release stored no base revision, so some removals of secrets cannot be derived", violation)
+	record := d.config.Store.Services.Get("web")
+	record.Revisions, record.RollbackStack = record.Revisions[:1], nil
+	_, err = d.planSpec(t.Context(), &attempt{record: record}, "default", &cirrusv1.DeployRequest{})
+	require.ErrorContains(t, err, "were removed: SECRET;", "the question must outlive the pruning of r3 and r4")
+
+	current, err := d.readCurrentSecrets(t.Context(), "web")
+	require.NoError(t, err)
+	setAgain := &controllerv1.RevisionSpec{SealedSecrets: map[string][]byte{"SECRET": []byte("old")}, SecretVersions: map[string]uint64{"SECRET": 5}}
+	require.NoError(t, d.checkPossibleRemovals(t.Context(), record, current, setAgain))
 }
 
 // newFirstReleaseDeployer stores a spec for each of ciphertexts, by revision.
@@ -156,14 +152,20 @@ func promoteFirstReleaseRevision(t *testing.T, ciphertexts map[uint64]string, pr
 	return getInheritedCiphertext(t, d)
 }
 
+// undecided is the result of getInheritedCiphertext if the deploy fails and names the secret.
+const undecided = "undecided"
+
 func getInheritedCiphertext(t *testing.T, d *Deployer) string {
 	next, err := d.planSpec(t.Context(), &attempt{record: d.config.Store.Services.Get("web")}, "default", &cirrusv1.DeployRequest{})
+	if err != nil && strings.Contains(err.Error(), "were removed: SECRET;") {
+		return undecided
+	}
 	require.NoError(t, err)
 	return string(next.SealedSecrets["SECRET"])
 }
 
 func TestRollbackAppliesRemovalOfFirstReleaseOnlyForward(t *testing.T) {
-	for primary, expected := range map[uint64]string{1: "", 3: "old"} {
+	for primary, expected := range map[uint64]string{1: "", 3: undecided} {
 		d := newFirstReleaseDeployer(t, map[uint64]string{1: "old", 2: "", 3: "old"}, primary, 2)
 		_, err := d.Rollback(t.Context(), "web", &cirrusv1.RollbackRequest{Revision: "r2"})
 		require.NoError(t, err)
@@ -178,14 +180,15 @@ func TestPromotionAppliesRemovalOfFirstRelease(t *testing.T) {
 		rollbackStack    []uint64
 		expected         string
 	}{
-		"one preview":                     {map[uint64]string{1: "old", 2: ""}, 1, 2, nil, ""},
-		"second of two previews":          {map[uint64]string{1: "old", 2: "", 3: ""}, 1, 3, nil, ""},
-		"preview before a hotfix":         {map[uint64]string{1: "old", 2: "", 3: "old"}, 3, 2, []uint64{1}, ""},
-		"last revision after pruning":     {map[uint64]string{7: "old", 8: "new", 9: ""}, 8, 9, []uint64{7}, ""},
-		"preview before a rotation":       {map[uint64]string{1: "old", 2: "", 3: "new"}, 3, 2, []uint64{1}, "new"},
-		"inherited earlier removal":       {map[uint64]string{1: "old", 2: "", 3: "new", 4: ""}, 3, 4, []uint64{1, 2}, "new"},
-		"base predates the secret":        {map[uint64]string{1: "", 2: "new", 3: ""}, 2, 3, []uint64{1}, "new"},
-		"pruned base predates the secret": {map[uint64]string{2: "new", 3: "", 4: "new"}, 4, 3, []uint64{2}, "new"},
+		"one preview":                        {map[uint64]string{1: "old", 2: ""}, 1, 2, nil, ""},
+		"second of two previews":             {map[uint64]string{1: "old", 2: "", 3: ""}, 1, 3, nil, ""},
+		"preview before a hotfix":            {map[uint64]string{1: "old", 2: "", 3: "old"}, 3, 2, []uint64{1}, ""},
+		"last revision after pruning":        {map[uint64]string{7: "old", 8: "new", 9: ""}, 8, 9, []uint64{7}, ""},
+		"preview before a rotation":          {map[uint64]string{1: "old", 2: "", 3: "new"}, 3, 2, []uint64{1}, "new"},
+		"inherited earlier removal":          {map[uint64]string{1: "old", 2: "", 3: "new", 4: ""}, 3, 4, []uint64{1, 2}, undecided},
+		"base predates the secret":           {map[uint64]string{1: "", 2: "new", 3: ""}, 2, 3, []uint64{1}, undecided},
+		"hotfix inherits from a pruned base": {map[uint64]string{2: "", 3: "old"}, 3, 2, nil, undecided},
+		"pruned base predates the secret":    {map[uint64]string{2: "new", 3: "", 4: "new"}, 4, 3, []uint64{2}, undecided},
 	} {
 		t.Run(name, func(t *testing.T) {
 			require.Equal(t, test.expected, promoteFirstReleaseRevision(t, test.ciphertexts, test.primary, test.preview, test.rollbackStack...))
@@ -193,13 +196,16 @@ func TestPromotionAppliesRemovalOfFirstRelease(t *testing.T) {
 	}
 }
 
-// r2 added the secret, r3 inherited it, and the preview r4 removed it.
-func TestPromotionAppliesRemovalOfSecretThatAnOlderRevisionLacks(t *testing.T) {
-	var violation error
-	if promoteFirstReleaseRevision(t, map[uint64]string{1: "", 2: "old", 3: "old", 4: ""}, 3, 4, 1, 2) != "" {
-		violation = errors.New("the next revision has the removed secret")
+// r2 added the secret, r3 inherited it, and the preview r4 removed it or descends from r1.
+func TestPromotionRevivesNoSecretThatAnOlderRevisionLacks(t *testing.T) {
+	require.Equal(t, undecided, promoteFirstReleaseRevision(t, map[uint64]string{1: "", 2: "old", 3: "old", 4: ""}, 3, 4, 1, 2))
+}
+
+func TestSecretThatTheFirstReleaseAddedNeedsNoDecision(t *testing.T) {
+	for _, first := range []uint64{1, 11} {
+		d := newFirstReleaseDeployer(t, map[uint64]string{first: "", first + 1: "new", first + 2: "new"}, first+2, first+1, first)
+		require.Equal(t, "new", getInheritedCiphertext(t, d))
 	}
-	knownbug.Expect(t, "a preview of the first release that removed a secret looks like one whose base predates the secret", violation)
 }
 
 func TestPruningKeepsSecretVersionsOfFirstRelease(t *testing.T) {
