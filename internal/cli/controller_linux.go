@@ -9,6 +9,7 @@ import (
 
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/controller"
+	"cirrus.example/cirrus/internal/controller/bucket"
 )
 
 func init() {
@@ -41,7 +42,10 @@ func newControllerCommand() *cobra.Command {
 	flags.Uint32Var(&config.ShardCount, "shards", 0, "with --initial-cluster: see cirrus init")
 	flags.StringVar(&config.PublicScheme, "public-scheme", "http", "scheme in the URLs of services: http or https")
 	flags.IntVar(&config.PublicPort, "public-port", 0, "port in the URLs of services (default: that of the scheme)")
-	flags.StringVar(&config.BucketURL, "artifact-bucket", "", "https://ENDPOINT/BUCKET[/PREFIX] of an S3 bucket for artifacts; reads AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	flags.StringVar(&config.Bucket.URL, "artifact-bucket", "", "https://ENDPOINT/BUCKET[/PREFIX] of an S3 bucket for artifacts")
+	flags.StringVar(&config.Bucket.Region, "artifact-bucket-region", "", "region of --artifact-bucket (default: ask the server)")
+	flags.StringVar(&config.Bucket.Credentials, "artifact-bucket-credentials", bucket.CredentialsKeys,
+		"keys (AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or the shared credentials file), role (EC2, ECS or EKS) or none")
 	flags.DurationVar(&config.GarbageRetention, "garbage-retention", controller.DefaultGarbageRetention, "how long unused uploads and artifacts are kept")
 	flags.StringVar(&reservedDisk, "reserved-disk", humanize.IBytes(controller.DefaultReservedDiskBytes), "free space below which uploads are refused")
 	command.MarkFlagsRequiredTogether("api-certificate", "api-key")

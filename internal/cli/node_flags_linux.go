@@ -37,6 +37,7 @@ func addNodeFlags(command *cobra.Command, config *node.Config, role pki.Role) {
 	flags.StringVar(&config.Zone, "zone", "", "name of the availability zone")
 	flags.StringVar(&config.ClusterListen, "cluster-listen", fmt.Sprintf(":%d", defaultPorts[role].cluster), "address for calls from other nodes")
 	flags.StringVar(&config.AdminListen, "admin-listen", fmt.Sprintf("127.0.0.1:%d", defaultPorts[role].admin), "address for metrics, health and pprof; empty disables them")
+	flags.StringVar(&config.HealthListen, "health-listen", "", "`address` that serves only /healthz and /readyz, for a load balancer")
 	flags.StringVar(&config.AdvertiseHost, "advertise-host", hostname, "host name or IP address at which other nodes reach this one")
 	flags.StringSliceVar(&config.Controllers, "controllers", nil, "--cluster-listen addresses of the controllers (default: those that the node has stored since cirrus join)")
 	flags.String("log-level", "info", "debug, info, warn or error")

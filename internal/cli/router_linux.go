@@ -57,6 +57,8 @@ func addCertificateFlags(flags *pflag.FlagSet, options *certificates.Options) {
 	flags.StringVar(&options.ACMEEmail, "acme-email", "", "account address; enables ACME for custom domains and accepts the authority's terms")
 	flags.StringVar(&options.ACMEDirectory, "acme-directory", certificates.DefaultACMEDirectory, "directory `URL` of the ACME authority")
 	flags.StringVar(&options.ACMETrustFile, "acme-trust-file", "", "PEM `file` with the roots that verify --acme-directory (default: the system's)")
+	flags.StringVar(&options.ACMEKeyID, "acme-eab-key-id", "", "key `ID` of an external account binding, if the ACME authority requires one")
+	flags.StringVar(&options.ACMEKeyFile, "acme-eab-key-file", "", "`file` with the HMAC key of --acme-eab-key-id, in base64url")
 }
 
 func addBufferFlags(flags *pflag.FlagSet, prefix, scope string, limit *activator.Size) {

@@ -41,8 +41,8 @@ func (c *controller) newComponents(ctx context.Context, s *store.Store) (_ *publ
 	if storage.Disk, err = blobdisk.Open(c.config.DataDir, c.config.ReservedDiskBytes); err != nil {
 		return nil, err
 	}
-	if c.config.BucketURL != "" {
-		if storage.Bucket, err = bucket.Open(c.config.BucketURL, c.credentials.Fingerprint); err != nil {
+	if c.config.Bucket.URL != "" {
+		if storage.Bucket, err = bucket.Open(c.config.Bucket, c.credentials.Fingerprint); err != nil {
 			return nil, fmt.Errorf("--artifact-bucket: %w", err)
 		}
 		c.health.addCheck(health.StartMonitor(ctx, storage.Bucket.NewProbe(c.config.Name)).GetError)

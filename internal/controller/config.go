@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/controller/bucket"
 	"cirrus.example/cirrus/internal/controller/quorum"
 	"cirrus.example/cirrus/internal/controller/store"
 )
@@ -40,8 +41,8 @@ type Config struct {
 	// PublicScheme and PublicPort appear in the URLs of services.
 	PublicScheme string
 	PublicPort   int
-	// BucketURL, if set, names the S3 bucket that stores new artifacts.
-	BucketURL string
+	// Bucket, if its URL is set, stores new artifacts.
+	Bucket bucket.Options
 	// GarbageRetention is how long an artifact is kept after its last revision is gone.
 	GarbageRetention time.Duration
 	// ReservedDiskBytes is the free space that artifacts leave for the store.

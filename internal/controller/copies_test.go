@@ -108,7 +108,7 @@ func TestControllerWhoseBucketRefusesItIsUnhealthy(t *testing.T) {
 	t.Cleanup(bucket.Close)
 	c := startCluster(t, clusterOptions{configure: func(index int, config *controller.Config) {
 		enableAdminListener(index, config)
-		config.BucketURL = bucket.URL + "/artifacts"
+		config.Bucket.URL, config.Bucket.Credentials = bucket.URL+"/artifacts", "none"
 	}})
 	c.waitForReadiness(0, "bucket artifacts is unusable: write: Access Denied")
 	require.Equal(t, "unhealthy", c.waitForReportedState("controller-0"))

@@ -1,7 +1,9 @@
 package protocols
 
 import (
+	"bytes"
 	"crypto/tls"
+	"encoding/base64"
 	"fmt"
 	"net"
 	"os"
@@ -127,17 +129,30 @@ func TestStaleRouterWithoutHostsPresentsNoRemovedCertificate(t *testing.T) {
 
 func TestACMECertificateIsSharedAndSurvivesARestartWithoutControllers(t *testing.T) {
 	t.Parallel()
+	checkACMECertificate(t, "")
+}
+
+func TestACMEWithAnExternalAccountBinding(t *testing.T) {
+	t.Parallel()
+	key := base64.RawURLEncoding.EncodeToString(bytes.Repeat([]byte{0xfb}, 32))
+	checkACMECertificate(t, fmt.Sprintf(`, "externalAccountBindingRequired": true, "externalAccountMACKeys": {"customer": %q}`, key),
+		"--acme-eab-key-id=customer", "--acme-eab-key-file="+writeFile(t, key+"\n"))
+}
+
+// checkACMECertificate adds pebbleSettings, which are JSON members, to the authority's configuration.
+func checkACMECertificate(t *testing.T, pebbleSettings string, routerFlags ...string) {
 	directoryAddress, managementAddress, dnsAddress, dnsManagementAddress := findFreeAddress(t), findFreeAddress(t), findFreeAddress(t), findFreeAddress(t)
 	trustFile, keyFile := createCertificate(t, "IP:127.0.0.1")
-	cluster := startCluster(t, "--acme-email=admin@shop.test", "--acme-directory=https://"+directoryAddress+"/dir", "--acme-trust-file="+trustFile)
+	cluster := startCluster(t, append(routerFlags,
+		"--acme-email=admin@shop.test", "--acme-directory=https://"+directoryAddress+"/dir", "--acme-trust-file="+trustFile)...)
 	ordering, validating := cluster.GetNode("router-0"), cluster.GetNode("router-1")
 	_, validationPort, _ := net.SplitHostPort(validating.TLSAddress)
 
 	startServer(t, exec.Command("pebble-challtestsrv", "-dns01", dnsAddress, "-management", dnsManagementAddress,
 		"-defaultIPv4=127.0.0.1", "-defaultIPv6=", "-http01=", "-https01=", "-tlsalpn01="), dnsManagementAddress)
 	startServer(t, exec.Command("env", "PEBBLE_VA_NOSLEEP=1", "PEBBLE_WFE_NONCEREJECT=0", "pebble", "-dnsserver", dnsAddress, "-config", writeFile(t, fmt.Sprintf(
-		`{"pebble": {"listenAddress": %q, "managementListenAddress": %q, "certificate": %q, "privateKey": %q, "tlsPort": %s}}`,
-		directoryAddress, managementAddress, trustFile, keyFile, validationPort))), managementAddress)
+		`{"pebble": {"listenAddress": %q, "managementListenAddress": %q, "certificate": %q, "privateKey": %q, "tlsPort": %s%s}}`,
+		directoryAddress, managementAddress, trustFile, keyFile, validationPort, pebbleSettings))), managementAddress)
 	rootFile := writeFile(t, runCurl(t, managementAddress, "--cacert", trustFile, "https://127.0.0.1/roots/0"))
 
 	cluster.RunCommand(t, "domain", "add", "app", "shop.test")

@@ -33,6 +33,8 @@ type Config struct {
 	ClusterListen string
 	// AdminListen is the address for metrics, health and pprof. Empty disables it.
 	AdminListen string
+	// HealthListen is an address for health alone, which a load balancer may reach. Empty disables it.
+	HealthListen string
 	// AdvertiseHost is the host name or IP address at which other nodes reach
 	// this one. Empty means the IP address of each listener.
 	AdvertiseHost string

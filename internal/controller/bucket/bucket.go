@@ -21,10 +21,10 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"cirrus.example/cirrus/internal/model/artifact"
 )
@@ -41,16 +41,27 @@ type Bucket struct {
 	client *minio.Client
 	name   string
 	prefix string
+	// isVersioned is set once a write, such as the probe's, has returned a version ID.
+	isVersioned atomic.Bool
 }
 
-// Open parses http[s]://ENDPOINT/BUCKET[/PREFIX]. namespace separates clusters that
-// share a prefix. AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY give the credentials.
-func Open(bucketURL, namespace string) (*Bucket, error) {
-	return openWithTimeout(bucketURL, namespace, stallTimeout)
+// Options are the settings that an operator chooses.
+type Options struct {
+	// URL has the form http[s]://ENDPOINT/BUCKET[/PREFIX].
+	URL string
+	// Region is empty to ask the server.
+	Region string
+	// Credentials is CredentialsKeys, CredentialsRole or CredentialsNone.
+	Credentials string
 }
 
-func openWithTimeout(bucketURL, namespace string, timeout time.Duration) (*Bucket, error) {
-	parsed, err := url.Parse(bucketURL)
+// Open makes no request. namespace separates clusters that share a prefix.
+func Open(options Options, namespace string) (*Bucket, error) {
+	return openWithTimeout(options, namespace, stallTimeout)
+}
+
+func openWithTimeout(options Options, namespace string, timeout time.Duration) (*Bucket, error) {
+	parsed, err := url.Parse(options.URL)
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +74,13 @@ func openWithTimeout(bucketURL, namespace string, timeout time.Duration) (*Bucke
 	if err != nil {
 		return nil, err
 	}
-	client, err := minio.New(parsed.Host, &minio.Options{Creds: credentials.NewEnvAWS(), Secure: isSecure, Transport: transport, MaxRetries: 4})
+	provider, err := newCredentials(options.Credentials)
+	if err != nil {
+		return nil, err
+	}
+	client, err := minio.New(parsed.Host, &minio.Options{
+		Creds: provider, Region: options.Region, Secure: isSecure, Transport: transport, MaxRetries: 4,
+	})
 	return &Bucket{client: client, name: name, prefix: path.Join(prefix, namespace, "blobs-v1")}, err
 }
 
@@ -141,7 +158,10 @@ func (b *Bucket) readObject(ctx context.Context, key string) ([]byte, error) {
 }
 
 func (b *Bucket) writeObject(ctx context.Context, key string, data []byte) error {
-	_, err := b.client.PutObject(ctx, b.name, key, bytes.NewReader(data), int64(len(data)), minio.PutObjectOptions{SendContentMd5: true, DisableMultipart: true})
+	info, err := b.client.PutObject(ctx, b.name, key, bytes.NewReader(data), int64(len(data)), minio.PutObjectOptions{SendContentMd5: true, DisableMultipart: true})
+	if info.VersionID != "" {
+		b.isVersioned.Store(true)
+	}
 	return err
 }
 
@@ -171,28 +191,6 @@ func (b *Bucket) Put(ctx context.Context, project, digest, storageID string, rea
 	}
 	if err := b.writeObject(ctx, key, data); err != nil {
 		return fmt.Errorf("write %s in bucket %s: %w", key, b.name, err)
-	}
-	return nil
-}
-
-// Sweep deletes the objects of dead storage IDs. An ID is in the store before its
-// first object exists, so listLiveIDs is called after the objects are listed.
-func (b *Bucket) Sweep(ctx context.Context, listLiveIDs func() (map[string]bool, error)) error {
-	keys, err := b.listObjects(ctx, b.prefix)
-	if err != nil {
-		return err
-	}
-	liveIDs, err := listLiveIDs()
-	if err != nil {
-		return err
-	}
-	for _, key := range keys {
-		if liveIDs[path.Base(key)] {
-			continue
-		}
-		if err := b.client.RemoveObject(ctx, b.name, key, minio.RemoveObjectOptions{}); err != nil {
-			return fmt.Errorf("delete %s in bucket %s: %w", key, b.name, err)
-		}
 	}
 	return nil
 }

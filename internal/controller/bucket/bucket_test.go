@@ -29,7 +29,7 @@ func TestOneCorruptReadIsNoLoss(t *testing.T) {
 		}
 	}))
 	defer server.Close()
-	bucket, err := Open(server.URL+"/artifacts", "cluster")
+	bucket, err := Open(Options{URL: server.URL + "/artifacts", Credentials: CredentialsNone}, "cluster")
 	require.NoError(t, err)
 	verify := func(data []byte) error {
 		if string(data) != "intact" {

@@ -27,7 +27,7 @@ func TestResponseThatStallsInItsBodyTimesOut(t *testing.T) {
 	defer server.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	bucket, err := openWithTimeout(server.URL+"/artifacts", "cluster", 500*time.Millisecond)
+	bucket, err := openWithTimeout(Options{URL: server.URL + "/artifacts", Credentials: CredentialsNone}, "cluster", 500*time.Millisecond)
 	require.NoError(t, err)
 
 	_, err = bucket.readObject(ctx, "key")

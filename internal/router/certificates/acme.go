@@ -4,16 +4,18 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/base64"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/caddyserver/certmagic"
+	"github.com/mholt/acmez/v3/acme"
 	"go.uber.org/zap"
 
 	"cirrus.example/cirrus/internal/router/routing"
@@ -38,8 +40,9 @@ type acmeClient struct {
 	cache         *certmagic.Cache
 	config        *certmagic.Config
 	table         *routing.Table
-	failures      sync.Map // names whose issuance failed within failureBackoff
-	prefetchQueue sync.Map // names whose local copy may be outdated
+	failures      sync.Map   // names in a local back-off
+	projectMutex  sync.Mutex // serializes chargeProject
+	prefetchQueue sync.Map   // names whose local copy may be outdated
 }
 
 // cancelKey is the context key of the function that ends a handshake's issuance.
@@ -52,6 +55,10 @@ func newACMEClient(options Options, table *routing.Table, storage certmagic.Stor
 	roots, err := loadRoots(options.ACMETrustFile)
 	if err != nil {
 		return nil, fmt.Errorf("--acme-trust-file: %w", err)
+	}
+	externalAccount, err := loadExternalAccount(options)
+	if err != nil {
+		return nil, err
 	}
 	logger, err := zap.NewProduction(zap.IncreaseLevel(zap.WarnLevel), zap.AddStacktrace(zap.PanicLevel))
 	if err != nil {
@@ -76,6 +83,7 @@ func newACMEClient(options Options, table *routing.Table, storage certmagic.Stor
 		CA:                   options.ACMEDirectory,
 		Email:                options.ACMEEmail,
 		Agreed:               true,
+		ExternalAccount:      externalAccount,
 		TrustedRoots:         roots,
 		DisableHTTPChallenge: true,
 		ListenHost:           address.IP.String(),
@@ -83,6 +91,24 @@ func newACMEClient(options Options, table *routing.Table, storage certmagic.Stor
 		Logger:               logger,
 	})}
 	return client, nil
+}
+
+func loadExternalAccount(options Options) (*acme.EAB, error) {
+	if options.ACMEKeyID == "" && options.ACMEKeyFile == "" {
+		return nil, nil
+	}
+	if options.ACMEKeyID == "" || options.ACMEKeyFile == "" {
+		return nil, errors.New("--acme-eab-key-id and --acme-eab-key-file need each other")
+	}
+	content, err := os.ReadFile(options.ACMEKeyFile)
+	if err != nil {
+		return nil, fmt.Errorf("--acme-eab-key-file: %w", err)
+	}
+	key := strings.TrimRight(strings.TrimSpace(strings.TrimPrefix(string(content), "\uFEFF")), "=")
+	if _, err := base64.RawURLEncoding.DecodeString(key); err != nil || key == "" {
+		return nil, fmt.Errorf("--acme-eab-key-file %s must contain only the HMAC key, in base64url", options.ACMEKeyFile)
+	}
+	return &acme.EAB{KeyID: options.ACMEKeyID, MACKey: key}, nil
 }
 
 func loadRoots(path string) (*x509.CertPool, error) {
@@ -108,19 +134,20 @@ func (c *acmeClient) checkCustomDomain(_ context.Context, name string) error {
 }
 
 func (c *acmeClient) handleEvent(ctx context.Context, event string, data map[string]any) error {
+	isRenewal, _ := data["renewal"].(bool)
 	switch name, _ := data["identifier"].(string); event {
 	case "cert_obtaining":
-		if err := c.checkBackoff(ctx, name); err != nil {
+		if err := c.beginOrder(ctx, name, isRenewal); err != nil {
 			return certmagic.ErrNoRetry{Err: err}
 		}
 	case "cert_failed":
-		c.recordFailure(ctx, name)
+		c.recordFailure(context.WithoutCancel(ctx), name)
 		// certmagic would hold the handshake and the cluster's lock until its retry, a minute later.
 		if cancel, isHandshake := ctx.Value(cancelKey{}).(context.CancelFunc); isHandshake {
 			cancel()
 		}
 	case "cert_obtained":
-		slog.Info("obtained a certificate", "domain", name)
+		c.recordSuccess(ctx, name, isRenewal)
 	}
 	return nil
 }

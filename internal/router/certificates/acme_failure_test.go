@@ -68,7 +68,7 @@ func TestBackoffAppliesToAllRouters(t *testing.T) {
 		authority.isFailing.Store(true)
 		require.Nil(t, fetchCertificate(authority.startRouter(t)))
 		authority.isFailing.Store(false)
-		time.Sleep(failureBackoff - time.Second)
+		time.Sleep(minBackoff - time.Second)
 		other := authority.startRouter(t)
 		require.Nil(t, fetchCertificate(other))
 		require.EqualValues(t, 1, authority.orderCount.Load())

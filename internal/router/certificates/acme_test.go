@@ -77,12 +77,14 @@ func (a *fakeAuthority) startRouter(t *testing.T) *Store {
 }
 
 // fetchCertificate returns nil if the handshake fails. It waits for a background renewal.
-func fetchCertificate(store *Store) *x509.Certificate {
+func fetchCertificate(store *Store) *x509.Certificate { return fetchCertificateFor(store, testDomain) }
+
+func fetchCertificateFor(store *Store, name string) *x509.Certificate {
 	clientConn, serverConn := net.Pipe()
 	defer synctest.Wait()
 	defer clientConn.Close()
 	go func() { _ = tls.Server(serverConn, store.BuildTLSConfig()).Handshake() }()
-	client := tls.Client(clientConn, &tls.Config{ServerName: testDomain, InsecureSkipVerify: true})
+	client := tls.Client(clientConn, &tls.Config{ServerName: name, InsecureSkipVerify: true})
 	if client.Handshake() != nil {
 		return nil
 	}
@@ -135,7 +137,7 @@ func TestFailedOrderFailsHandshakesAtOnceAndBacksOff(t *testing.T) {
 			require.Nil(t, fetchCertificate(router))
 			require.Zero(t, time.Since(start))
 			authority.isFailing.Store(false)
-			time.Sleep(failureBackoff/10 + time.Second)
+			time.Sleep(minBackoff/10 + time.Second)
 		}
 		require.EqualValues(t, 1, authority.orderCount.Load())
 		require.EqualValues(t, 1, authority.lockCount.Load())
@@ -165,7 +167,7 @@ func TestFailedRenewalKeepsTheValidCertificateAndBacksOff(t *testing.T) {
 		for range 10 {
 			require.Equal(t, original, fetchCertificate(router))
 			authority.isFailing.Store(false)
-			time.Sleep(failureBackoff/10 + time.Second)
+			time.Sleep(minBackoff/10 + time.Second)
 		}
 		require.EqualValues(t, 2, authority.orderCount.Load())
 		require.EqualValues(t, 2, authority.lockCount.Load())

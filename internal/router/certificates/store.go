@@ -31,6 +31,8 @@ type Options struct {
 	ACMEDirectory string
 	// ACMETrustFile, if set, replaces the system roots for connections to ACMEDirectory.
 	ACMETrustFile string
+	// ACMEKeyID and ACMEKeyFile, if set, bind a new account to an external one (RFC 8555, section 7.3.4).
+	ACMEKeyID, ACMEKeyFile string
 }
 
 // Store is safe for concurrent use.

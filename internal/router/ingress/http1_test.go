@@ -165,7 +165,12 @@ func TestProxyProtocol(t *testing.T) {
 	f := routertest.Start(t, func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, r.Header.Get("X-Forwarded-For")) }, func(f *routertest.Fixture) {
 		f.Options.ProxyProtocol, f.Options.TrustedProxies = true, []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}
 	})
-	for header, expected := range map[string]string{proxyHeaderV1: "2001:db8::7", proxyHeaderV2: "192.0.2.7", "PROXY UNKNOWN\r\n": "127.0.0.1"} {
+	for header, expected := range map[string]string{
+		proxyHeaderV1: "2001:db8::7", proxyHeaderV2: "192.0.2.7", "PROXY UNKNOWN\r\n": "127.0.0.1",
+		"PROXY TCP4 192.0.2.7 192.0.2.1 5000 80\r\n":   "192.0.2.7",
+		"PROXY TCP6 2001:db8::7 192.0.2.1 5000 80\r\n": "2001:db8::7",
+		"PROXY TCP4 192.0.2.7 2001:db8::1 5000 80\r\n": "192.0.2.7",
+	} {
 		require.Equal(t, expected, f.SendRaw(header+request).ReadResponse().Text)
 	}
 	response, _ := io.ReadAll(f.SendRaw(request))

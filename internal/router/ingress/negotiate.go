@@ -78,6 +78,9 @@ func (i *Ingress) negotiateSocket(ctx context.Context, socket *os.File, fd int, 
 	return nil
 }
 
+// nginx takes the family of a version 1 header from the client's address alone, so its two addresses can differ in family.
+func init() { proxyproto.V1AcceptIPv4InTCP6 = true }
+
 // proxyHeader describes the connection between a client and a load balancer.
 type proxyHeader struct {
 	source netip.Addr // invalid if the header has none, as in a health check
@@ -89,6 +92,9 @@ func readProxyHeader(reader io.Reader) (proxyHeader, error) {
 	text, err := readProxyHeaderBytes(reader)
 	if err != nil {
 		return proxyHeader{}, err
+	}
+	if addresses, isIPv4 := bytes.CutPrefix(text, []byte("PROXY TCP4 ")); isIPv4 {
+		text = append([]byte("PROXY TCP6 "), addresses...)
 	}
 	header, err := proxyproto.Read(bufio.NewReaderSize(bytes.NewReader(text), len(text)))
 	if err != nil {
