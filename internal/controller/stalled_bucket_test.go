@@ -40,7 +40,7 @@ func TestStalledBucketBlocksNoDownloadFromDisk(t *testing.T) {
 	}))
 	defer server.Close()
 	c.stops[0]()
-	c.configs[0].Bucket.URL, c.configs[0].Bucket.Credentials = server.URL + "/artifacts", "none"
+	c.configs[0].Bucket.URL, c.configs[0].Bucket.Credentials = server.URL+"/artifacts", "none"
 	c.startController(0)
 	c.waitForController(0)
 	require.Equal(t, "content", c.fetchApp("web"))

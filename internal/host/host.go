@@ -24,6 +24,7 @@ import (
 	"cirrus.example/cirrus/api/telemetry/v1/telemetryv1connect"
 	clusterclient "cirrus.example/cirrus/internal/cluster/client"
 	"cirrus.example/cirrus/internal/cluster/health"
+	"cirrus.example/cirrus/internal/cluster/listenerid"
 	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/cluster/seal"
@@ -121,6 +122,7 @@ func (h *host) createComponents(ctx context.Context, dataKey *seal.Key) error {
 		Node:           h.config.Config,
 		Controllers:    h.controllers.GetControllerList(),
 		ClusterAddress: h.config.Advertise(h.clusterListener.Addr()),
+		ListenerID:     listenerid.Format(h.clusterListener.Addr()),
 		SessionAddress: h.config.Advertise(h.sessionListener.Addr()),
 		Version:        version.Get(),
 		Weight:         measureWeight(),

@@ -71,6 +71,7 @@ type Identity struct {
 	SessionAddress   string
 	ClientAddress    string
 	TLSClientAddress string
+	ListenerID       string
 	Version          string
 	// StoreFormatVersion is the process's version.StoreFormat.
 	StoreFormatVersion uint32

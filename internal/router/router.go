@@ -24,6 +24,7 @@ import (
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	clusterclient "cirrus.example/cirrus/internal/cluster/client"
+	"cirrus.example/cirrus/internal/cluster/listenerid"
 	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/membership/agent"
@@ -127,6 +128,7 @@ func (r *router) createAgent(clusterAddress net.Addr, listeners ingress.Listener
 		ClusterAddress:   r.config.Advertise(clusterAddress),
 		ClientAddress:    r.config.Advertise(listeners.Plain.Addr()),
 		TLSClientAddress: tlsAddress,
+		ListenerID:       listenerid.Format(clusterAddress),
 		Version:          version.Get(),
 		OnStatus:         r.handleStatus,
 	})

@@ -33,14 +33,15 @@ func TestRestoreAtNewAddressMovesRunningNodes(t *testing.T) {
 
 	site.createFirstController("restored-0", restoreCommand...)
 	site.joinNode(pki.RoleHost, "host-1")
-	restartAfterExit(t, router, laterRouter, host)
-	require.Equal(t, "missing", site.getNode("lost").State)
-	require.ErrorContains(t, site.tryCommand("update", "web", "--env", "VERSION=2"), "may still serve old revisions: lost ")
-	site.runCommand("node", "remove", "lost")
 	revision := site.deployVersion("web", "2")
+	for _, former := range []*machine{router, laterRouter} {
+		require.Empty(t, former.readReadiness(), "%s still serves after the acknowledgement", former.name)
+	}
+	restartAfterExit(t, host, router, laterRouter)
 	require.NotEqual(t, "r1", revision)
 	router.requireRevision("web", revision)
 	laterRouter.requireRevision("web", revision)
+	require.Equal(t, "missing", site.getNode("lost").State)
 }
 
 func TestLogsIncludeHostsFromBeforeARestore(t *testing.T) {

@@ -165,8 +165,10 @@ type NodeEndpoint struct {
 	ClusterAddress string                 `protobuf:"bytes,3,opt,name=cluster_address,json=clusterAddress,proto3" json:"cluster_address,omitempty"`
 	// Set only for a former node.
 	JoinTimeUnixMicros int64 `protobuf:"varint,4,opt,name=join_time_unix_micros,json=joinTimeUnixMicros,proto3" json:"join_time_unix_micros,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// NodeRecord.listener_id. It may be empty.
+	ListenerId    string `protobuf:"bytes,6,opt,name=listener_id,json=listenerId,proto3" json:"listener_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeEndpoint) Reset() {
@@ -227,12 +229,21 @@ func (x *NodeEndpoint) GetJoinTimeUnixMicros() int64 {
 	return 0
 }
 
+func (x *NodeEndpoint) GetListenerId() string {
+	if x != nil {
+		return x.ListenerId
+	}
+	return ""
+}
+
 // FormerNodeRecord is a node of the cluster before a restore that has not yet
 // connected to the restored one. Key: the node's name.
 type FormerNodeRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StoreRevision int64                  `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
 	Node          *NodeEndpoint          `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// The node's listener has provably been closed for longer than an admission lease.
+	IsStopped bool `protobuf:"varint,3,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
 	// The operator's requests, which the node's first registration takes over.
 	DrainRequested   bool `protobuf:"varint,4,opt,name=drain_requested,json=drainRequested,proto3" json:"drain_requested,omitempty"`
 	RemovalRequested bool `protobuf:"varint,5,opt,name=removal_requested,json=removalRequested,proto3" json:"removal_requested,omitempty"`
@@ -284,6 +295,13 @@ func (x *FormerNodeRecord) GetNode() *NodeEndpoint {
 		return x.Node
 	}
 	return nil
+}
+
+func (x *FormerNodeRecord) GetIsStopped() bool {
+	if x != nil {
+		return x.IsStopped
+	}
+	return false
 }
 
 func (x *FormerNodeRecord) GetDrainRequested() bool {
@@ -496,18 +514,22 @@ const file_cluster_v1_recovery_proto_rawDesc = "" +
 	"\x0eRecorderRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x129\n" +
 	"\acurrent\x18\x02 \x03(\v2\x1f.cirrus.cluster.v1.NodeEndpointR\acurrent\x12;\n" +
-	"\bprevious\x18\x03 \x03(\v2\x1f.cirrus.cluster.v1.NodeEndpointR\bprevious\"\xb5\x01\n" +
+	"\bprevious\x18\x03 \x03(\v2\x1f.cirrus.cluster.v1.NodeEndpointR\bprevious\"\xd6\x01\n" +
 	"\fNodeEndpoint\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x1b.cirrus.cluster.v1.NodeRoleR\x04role\x12'\n" +
 	"\x0fcluster_address\x18\x03 \x01(\tR\x0eclusterAddress\x121\n" +
-	"\x15join_time_unix_micros\x18\x04 \x01(\x03R\x12joinTimeUnixMicrosJ\x04\b\x05\x10\x06\"\xef\x01\n" +
+	"\x15join_time_unix_micros\x18\x04 \x01(\x03R\x12joinTimeUnixMicros\x12\x1f\n" +
+	"\vlistener_id\x18\x06 \x01(\tR\n" +
+	"listenerIdJ\x04\b\x05\x10\x06\"\x88\x02\n" +
 	"\x10FormerNodeRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x123\n" +
-	"\x04node\x18\x02 \x01(\v2\x1f.cirrus.cluster.v1.NodeEndpointR\x04node\x12'\n" +
+	"\x04node\x18\x02 \x01(\v2\x1f.cirrus.cluster.v1.NodeEndpointR\x04node\x12\x1d\n" +
+	"\n" +
+	"is_stopped\x18\x03 \x01(\bR\tisStopped\x12'\n" +
 	"\x0fdrain_requested\x18\x04 \x01(\bR\x0edrainRequested\x12+\n" +
 	"\x11removal_requested\x18\x05 \x01(\bR\x10removalRequested\x12#\n" +
-	"\rwitness_count\x18\x06 \x01(\rR\fwitnessCountJ\x04\b\x03\x10\x04\"\x18\n" +
+	"\rwitness_count\x18\x06 \x01(\rR\fwitnessCount\"\x18\n" +
 	"\x16RecordProgressResponse\"\x14\n" +
 	"\x12GetProgressRequest\"Y\n" +
 	"\x16AnnounceClusterRequest\x12\x1d\n" +

@@ -311,6 +311,8 @@ type NodeRecord struct {
 	ClientAddress string `protobuf:"bytes,10,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
 	// Routers only: HOST:PORT of the TLS client listener, if there is one.
 	TlsClientAddress string `protobuf:"bytes,40,opt,name=tls_client_address,json=tlsClientAddress,proto3" json:"tls_client_address,omitempty"`
+	// Identifies the listener of cluster_address; see package listenerid. It may be empty.
+	ListenerId string `protobuf:"bytes,80,opt,name=listener_id,json=listenerId,proto3" json:"listener_id,omitempty"`
 	// The node hands over its duties: an operator asked for it, or the node is shutting down.
 	Draining bool   `protobuf:"varint,11,opt,name=draining,proto3" json:"draining,omitempty"`
 	Version  string `protobuf:"bytes,12,opt,name=version,proto3" json:"version,omitempty"`
@@ -449,6 +451,13 @@ func (x *NodeRecord) GetClientAddress() string {
 func (x *NodeRecord) GetTlsClientAddress() string {
 	if x != nil {
 		return x.TlsClientAddress
+	}
+	return ""
+}
+
+func (x *NodeRecord) GetListenerId() string {
+	if x != nil {
+		return x.ListenerId
 	}
 	return ""
 }
@@ -1090,8 +1099,7 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\x12+\n" +
 	"\x11rollback_evidence\x18\n" +
 	" \x01(\tR\x10rollbackEvidence\x127\n" +
-	"\x18restore_time_unix_millis\x18\v \x01(\x03R\x15restoreTimeUnixMillis\"\xf3\n" +
-	"\n" +
+	"\x18restore_time_unix_millis\x18\v \x01(\x03R\x15restoreTimeUnixMillis\"\x94\v\n" +
 	"\n" +
 	"NodeRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x12\n" +
@@ -1105,7 +1113,9 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x0fsession_address\x18\t \x01(\tR\x0esessionAddress\x12%\n" +
 	"\x0eclient_address\x18\n" +
 	" \x01(\tR\rclientAddress\x12,\n" +
-	"\x12tls_client_address\x18( \x01(\tR\x10tlsClientAddress\x12\x1a\n" +
+	"\x12tls_client_address\x18( \x01(\tR\x10tlsClientAddress\x12\x1f\n" +
+	"\vlistener_id\x18P \x01(\tR\n" +
+	"listenerId\x12\x1a\n" +
 	"\bdraining\x18\v \x01(\bR\bdraining\x12\x18\n" +
 	"\aversion\x18\f \x01(\tR\aversion\x120\n" +
 	"\x14store_format_version\x18< \x01(\rR\x12storeFormatVersion\x12(\n" +

@@ -91,6 +91,7 @@ type RenewRequest struct {
 	SessionAddress         string                 `protobuf:"bytes,6,opt,name=session_address,json=sessionAddress,proto3" json:"session_address,omitempty"`
 	ClientAddress          string                 `protobuf:"bytes,7,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
 	TlsClientAddress       string                 `protobuf:"bytes,40,opt,name=tls_client_address,json=tlsClientAddress,proto3" json:"tls_client_address,omitempty"`
+	ListenerId             string                 `protobuf:"bytes,80,opt,name=listener_id,json=listenerId,proto3" json:"listener_id,omitempty"`
 	Version                string                 `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
 	StoreFormatVersion     uint32                 `protobuf:"varint,60,opt,name=store_format_version,json=storeFormatVersion,proto3" json:"store_format_version,omitempty"`
 	Incarnation            int64                  `protobuf:"varint,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -190,6 +191,13 @@ func (x *RenewRequest) GetClientAddress() string {
 func (x *RenewRequest) GetTlsClientAddress() string {
 	if x != nil {
 		return x.TlsClientAddress
+	}
+	return ""
+}
+
+func (x *RenewRequest) GetListenerId() string {
+	if x != nil {
+		return x.ListenerId
 	}
 	return ""
 }
@@ -947,7 +955,7 @@ var File_membership_v1_membership_proto protoreflect.FileDescriptor
 
 const file_membership_v1_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1emembership/v1/membership.proto\x12\x14cirrus.membership.v1\x1a\x19cluster/v1/topology.proto\"\xdc\x05\n" +
+	"\x1emembership/v1/membership.proto\x12\x14cirrus.membership.v1\x1a\x19cluster/v1/topology.proto\"\xfd\x05\n" +
 	"\fRenewRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x17\n" +
@@ -957,7 +965,9 @@ const file_membership_v1_membership_proto_rawDesc = "" +
 	"\x0fcluster_address\x18\x05 \x01(\tR\x0eclusterAddress\x12'\n" +
 	"\x0fsession_address\x18\x06 \x01(\tR\x0esessionAddress\x12%\n" +
 	"\x0eclient_address\x18\a \x01(\tR\rclientAddress\x12,\n" +
-	"\x12tls_client_address\x18( \x01(\tR\x10tlsClientAddress\x12\x18\n" +
+	"\x12tls_client_address\x18( \x01(\tR\x10tlsClientAddress\x12\x1f\n" +
+	"\vlistener_id\x18P \x01(\tR\n" +
+	"listenerId\x12\x18\n" +
 	"\aversion\x18\b \x01(\tR\aversion\x120\n" +
 	"\x14store_format_version\x18< \x01(\rR\x12storeFormatVersion\x12 \n" +
 	"\vincarnation\x18\t \x01(\x03R\vincarnation\x122\n" +

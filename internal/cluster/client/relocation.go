@@ -177,5 +177,6 @@ func (f *Follower) reportFormerNodes(ctx context.Context, controller clusterv1co
 func BuildEndpoint(record *clusterv1.NodeRecord) *clusterv1.NodeEndpoint {
 	return &clusterv1.NodeEndpoint{
 		Name: record.Name, Role: record.Role, ClusterAddress: record.ClusterAddress, JoinTimeUnixMicros: record.JoinTimeUnixMicros,
+		ListenerId: record.ListenerId,
 	}
 }

@@ -13,7 +13,6 @@ import (
 
 // The former cluster serves a request only through one of its routers and one of its hosts,
 // whose lease only its own witnesses renew. This file derives when that has become impossible.
-// A node that does not answer may be running: a firewall can refuse connections as a stopped node's machine does.
 
 // routerWaitTimeout covers a router's wait for its old controllers, its exit and its restart.
 const routerWaitTimeout = 20 * time.Second
@@ -22,6 +21,8 @@ const routerWaitTimeout = 20 * time.Second
 type survey struct {
 	// pendingRouters and refusingRouters are sorted.
 	pendingRouters, refusingRouters []string
+	// mayAdmitLater means that a stopped router, if it started now, could find a host with an admission lease.
+	mayAdmitLater bool
 	// mayHaveRequests means that a pending router may have open requests on a pending host.
 	mayHaveRequests bool
 	// mayRunBeside means the same if either refuses this cluster. No lease then has to expire, since its controllers may run.
@@ -29,14 +30,16 @@ type survey struct {
 }
 
 func (a *Announcer) surveyFormerCluster() (result survey) {
-	var hasPendingHost, hasRefusingHost bool
+	var hasPendingHost, hasRefusingHost, hasStoppedRouter bool
 	var witnessCounts []uint32
 	for _, record := range a.Store.FormerNodes.List() {
 		switch state := a.getAnswer(record.Node.Name).state; {
 		case state == stateFollowing:
 		case record.Node.Role != clusterv1.NodeRole_NODE_ROLE_ROUTER:
 			hasRefusingHost = hasRefusingHost || state == stateRefused
-			hasPendingHost = hasPendingHost || state == statePending
+			hasPendingHost = hasPendingHost || (state == statePending && !record.IsStopped)
+		case record.IsStopped:
+			hasStoppedRouter = true
 		case state == stateRefused:
 			result.refusingRouters = append(result.refusingRouters, record.Node.Name)
 		default:
@@ -54,9 +57,13 @@ func (a *Announcer) surveyFormerCluster() (result survey) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	now, timing := time.Now(), membership.DefaultTiming()
+	if a.routerSeenAt.IsZero() || len(result.pendingRouters) > 0 {
+		a.routerSeenAt = now
+	}
 	if a.quorumSeenAt.IsZero() || (len(witnessCounts) > 0 && 2*len(witnessCounts) > int(slices.Min(witnessCounts))) {
 		a.quorumSeenAt = now
 	}
+	result.mayAdmitLater = hasPendingHost && hasStoppedRouter && now.Sub(a.routerSeenAt) < timing.FenceDelay()+minAnnounceInterval
 	result.mayHaveRequests = hasPendingHost && len(result.pendingRouters) > 0 && now.Sub(a.quorumSeenAt) < timing.DeathDelay()+minAnnounceInterval
 	return result
 }
@@ -74,6 +81,8 @@ func (a *Announcer) CheckRegistration(hostName string) error {
 	case former.mayHaveRequests:
 		return rpcerror.NewUnavailable("hosts wait while routers from before the restore may have requests on missing hosts: %s; run cirrus node remove for those that are gone",
 			strings.Join(former.pendingRouters, ", "))
+	case former.mayAdmitLater:
+		return rpcerror.NewUnavailable("hosts wait until the admission leases of the missing hosts have expired")
 	}
 	return nil
 }
@@ -84,11 +93,13 @@ func (a *Announcer) WaitForRouters(ctx context.Context) error {
 		former := a.surveyFormerCluster()
 		running := slices.Concat(former.pendingRouters, former.refusingRouters)
 		switch {
-		case len(running) == 0:
+		case len(running) == 0 && !former.mayAdmitLater:
 			return nil
-		case ctx.Err() != nil || time.Since(startTime) > routerWaitTimeout:
+		case len(running) > 0 && (ctx.Err() != nil || time.Since(startTime) > routerWaitTimeout):
 			return rpcerror.NewFailedPrecondition("routers from before the restore may still serve old revisions: %s (see cirrus nodes); an operator must start them, restart them with --controllers, or run cirrus node remove for those that are gone",
 				strings.Join(running, ", "))
+		case ctx.Err() != nil:
+			return ctx.Err()
 		}
 	}
 }

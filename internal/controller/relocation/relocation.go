@@ -22,9 +22,11 @@ import (
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/api/cluster/v1/clusterv1connect"
 	clusterclient "cirrus.example/cirrus/internal/cluster/client"
+	"cirrus.example/cirrus/internal/cluster/listenerid"
 	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/membership"
 	"cirrus.example/cirrus/internal/membership/wire"
 )
 
@@ -48,8 +50,9 @@ type Announcer struct {
 	hasAnyMoved atomic.Bool
 
 	mutex sync.Mutex
-	// quorumSeenAt is the last time at which enough former witnesses to renew a lease may have run. It starts at the first survey.
-	quorumSeenAt time.Time
+	// routerSeenAt and quorumSeenAt are the last times at which a former router, and enough former
+	// witnesses to renew a lease, may have run. Both start at the first survey.
+	routerSeenAt, quorumSeenAt time.Time
 }
 
 type nodeState uint8
@@ -91,6 +94,8 @@ func (a *Announcer) Run(ctx context.Context) error {
 
 func (a *Announcer) relocateNode(ctx context.Context, name string) {
 	defer a.answers.Delete(name)
+	// closedSince is zero unless the last call has found the listener closed.
+	var closedSince time.Time
 	for interval := minAnnounceInterval; ctx.Err() == nil; interval = min(interval*21/20, maxAnnounceInterval) {
 		record := a.Store.FormerNodes.Get(name)
 		if record == nil {
@@ -104,7 +109,9 @@ func (a *Announcer) relocateNode(ctx context.Context, name string) {
 		} else if connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeFailedPrecondition {
 			last.state = stateRefused
 		}
-		if errors.Is(err, syscall.ECONNREFUSED) {
+		isRefused := errors.Is(err, syscall.ECONNREFUSED)
+		isClosed := isRefused && listenerid.IsClosed(record.Node.ListenerId)
+		if isRefused && !isClosed {
 			last.err = fmt.Errorf("%w, so the node is stopped or a firewall rejects this controller; "+
 				"start it, allow this controller, or run cirrus node remove", err)
 		}
@@ -112,20 +119,35 @@ func (a *Announcer) relocateNode(ctx context.Context, name string) {
 		if err == nil { // The node is about to restart or to register.
 			interval = minAnnounceInterval
 		}
+		if !isClosed {
+			closedSince = time.Time{}
+		} else if closedSince.IsZero() {
+			closedSince = time.Now()
+		}
+		hasAnswered := err == nil || connect.IsWireError(err)
+		isStopped := (record.IsStopped && !hasAnswered) || (!closedSince.IsZero() && time.Since(closedSince) > membership.DefaultTiming().FenceDelay())
 		// The registration reads the record.
-		if (isFollowing && a.Store.Nodes.Get(name) != nil) || a.Store.IsRemoved(name, record.Node.JoinTimeUnixMicros) {
-			a.deleteRecord(ctx, record)
+		isObsolete := (isFollowing && a.Store.Nodes.Get(name) != nil) || a.Store.IsRemoved(name, record.Node.JoinTimeUnixMicros)
+		if isObsolete || isStopped != record.IsStopped {
+			a.updateRecord(ctx, record, isObsolete)
 		}
 		sleepFor(ctx, interval)
 	}
 }
 
-func (a *Announcer) deleteRecord(ctx context.Context, record *clusterv1.FormerNodeRecord) {
+// updateRecord deletes an obsolete record, or else inverts its IsStopped.
+func (a *Announcer) updateRecord(ctx context.Context, record *clusterv1.FormerNodeRecord, isObsolete bool) {
 	txn := a.Store.Begin()
 	a.Store.FormerNodes.Expect(txn, record.Node.Name, record.StoreRevision)
-	a.Store.FormerNodes.Delete(txn, record.Node.Name)
+	if isObsolete {
+		a.Store.FormerNodes.Delete(txn, record.Node.Name)
+	} else {
+		updated := proto.CloneOf(record)
+		updated.IsStopped = !record.IsStopped
+		a.Store.FormerNodes.Put(txn, record.Node.Name, updated)
+	}
 	if _, err := txn.Commit(ctx); err != nil {
-		slog.Debug("cannot delete a former node; retrying", "name", record.Node.Name, "error", err)
+		slog.Debug("cannot update a former node; retrying", "name", record.Node.Name, "error", err)
 	}
 }
 
@@ -154,8 +176,9 @@ func (a *Announcer) AddNodes(ctx context.Context, report *clusterv1.ReportFormer
 		updated := cmp.Or(proto.CloneOf(stored), &clusterv1.FormerNodeRecord{})
 		if reported.JoinTimeUnixMicros > stored.GetNode().GetJoinTimeUnixMicros() { // The operator's requests were for an earlier node of this name.
 			updated = &clusterv1.FormerNodeRecord{Node: reported, WitnessCount: updated.WitnessCount}
-		} else if stored.GetNode().GetClusterAddress() != reported.ClusterAddress {
-			updated.Node = reported
+		} else if stored.GetNode().GetClusterAddress() != reported.ClusterAddress ||
+			reported.ListenerId != "" && reported.ListenerId != stored.GetNode().GetListenerId() {
+			updated.Node, updated.IsStopped = reported, false
 		}
 		if slices.Contains(report.Witnesses, reported.Name) {
 			updated.WitnessCount = uint32(len(report.Witnesses))

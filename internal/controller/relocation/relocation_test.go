@@ -2,18 +2,14 @@ package relocation
 
 import (
 	"context"
-	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
-	"cirrus.example/cirrus/internal/cluster/pki"
-	"cirrus.example/cirrus/internal/cluster/pki/pkitest"
-	"cirrus.example/cirrus/internal/controller/controllertest"
 	"cirrus.example/cirrus/internal/controller/store/storetest"
 	"cirrus.example/cirrus/internal/membership"
-	"cirrus.example/cirrus/test/harness"
 )
 
 func TestRegisteredRouterIsCalledUntilItIsRemoved(t *testing.T) {
@@ -31,28 +27,20 @@ func TestRegisteredRouterIsCalledUntilItIsRemoved(t *testing.T) {
 	require.Equal(t, clusterv1.NodeState_NODE_STATE_REMOVED, s.Nodes.Get("unregistered").GetState(), "the failure detector waits for its requests")
 }
 
-func TestRefusedConnectionsAloneDoNotProveThatARouterHasStopped(t *testing.T) {
+func TestChangesWaitWhileAStoppedRouterCouldFindAHostWithALease(t *testing.T) {
 	t.Parallel()
-	s, ip := storetest.Open(t), controllertest.NewLoopbackIP()
-	require.NoError(t, s.CreateCluster(t.Context(), "localhost", 1))
-	// A port without a listener looks like one that NAT forwards to another network namespace, and that a firewall rejects.
-	storetest.Put(t, s, s.FormerNodes, "filtered", &clusterv1.FormerNodeRecord{Node: &clusterv1.NodeEndpoint{
-		Name: "filtered", Role: clusterv1.NodeRole_NODE_ROLE_ROUTER, ClusterAddress: ip + ":1",
-	}})
-	storetest.Put(t, s, s.FormerNodes, "host", &clusterv1.FormerNodeRecord{Node: &clusterv1.NodeEndpoint{
-		Name: "host", Role: clusterv1.NodeRole_NODE_ROLE_HOST, ClusterAddress: ip + ":1",
-	}})
-	announcer := &Announcer{Store: s, Identity: pkitest.NewIssuer(t)(pki.RoleController, "controller"), ListControllers: func() []string { return nil }}
-	go func() { _ = announcer.Run(t.Context()) }()
-	harness.WaitUntil(t, "the problem names the firewall", func() bool {
-		return strings.Contains(announcer.DescribeProblem("filtered"), "a firewall rejects this controller")
-	})
-	ctx, cancel := context.WithTimeout(t.Context(), 2*membership.DefaultTiming().FenceDelay())
-	defer cancel()
-	require.ErrorContains(t, announcer.WaitForRouters(ctx), "may still serve old revisions: filtered")
+	s := storetest.Open(t)
+	storetest.Put(t, s, s.FormerNodes, "host", &clusterv1.FormerNodeRecord{Node: &clusterv1.NodeEndpoint{Name: "host", Role: clusterv1.NodeRole_NODE_ROLE_HOST}})
+	storetest.Put(t, s, s.FormerNodes, "router", &clusterv1.FormerNodeRecord{Node: &clusterv1.NodeEndpoint{Name: "router", Role: clusterv1.NodeRole_NODE_ROLE_ROUTER}, IsStopped: true})
+	// With a canceled context, WaitForRouters returns an error exactly if it would wait.
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	// routerSeenAt is in the future, so that the lease cannot expire during a stall of the test.
+	announcer := &Announcer{Store: s, routerSeenAt: time.Now().Add(time.Hour)}
+	require.ErrorIs(t, announcer.WaitForRouters(ctx), context.Canceled)
+	require.ErrorContains(t, announcer.CheckRegistration("host"), "admission leases")
 
-	_, err := announcer.RemoveNode(t.Context(), "filtered")
-	require.NoError(t, err)
-	require.NoError(t, announcer.WaitForRouters(t.Context()))
+	announcer.routerSeenAt = time.Now().Add(-membership.DefaultTiming().FenceDelay() - minAnnounceInterval)
+	require.NoError(t, announcer.WaitForRouters(ctx))
 	require.NoError(t, announcer.CheckRegistration("host"))
 }

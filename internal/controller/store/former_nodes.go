@@ -69,7 +69,9 @@ func (s *Store) buildFormerNodes() (records []*clusterv1.FormerNodeRecord) {
 	}
 	for _, record := range unmoved {
 		if !isListed[record.Node.Name] {
-			records = append(records, proto.CloneOf(record))
+			record = proto.CloneOf(record)
+			record.IsStopped = false
+			records = append(records, record)
 		}
 	}
 	return records

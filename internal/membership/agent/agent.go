@@ -36,7 +36,9 @@ type Config struct {
 	SessionAddress   string
 	ClientAddress    string
 	TLSClientAddress string
-	Version          string
+	// ListenerID is the result of listenerid.Format for the listener of ClusterAddress.
+	ListenerID string
+	Version    string
 	// Weight is the value of membership.Identity.Weight.
 	Weight uint32
 	// ReadClock is the clock of the deadlines in Status. A host passes
@@ -135,6 +137,7 @@ func New(config Config) (*Agent, error) {
 		SessionAddress:   config.SessionAddress,
 		ClientAddress:    config.ClientAddress,
 		TLSClientAddress: config.TLSClientAddress,
+		ListenerID:       config.ListenerID,
 		Version:          config.Version,
 
 		StoreFormatVersion: version.StoreFormat,

@@ -36,6 +36,7 @@ func EncodeRenewRequest(request membership.RenewRequest) *membershipv1.RenewRequ
 		SessionAddress:   request.SessionAddress,
 		ClientAddress:    request.ClientAddress,
 		TlsClientAddress: request.TLSClientAddress,
+		ListenerId:       request.ListenerID,
 		Version:          request.Version,
 		Incarnation:      request.Incarnation,
 		Phase:            clusterv1.NodePhase(request.Phase),
@@ -67,6 +68,7 @@ func DecodeRenewRequest(message *membershipv1.RenewRequest, sender pki.Peer, sou
 			SessionAddress:   message.GetSessionAddress(),
 			ClientAddress:    message.GetClientAddress(),
 			TLSClientAddress: message.GetTlsClientAddress(),
+			ListenerID:       message.GetListenerId(),
 			Version:          message.GetVersion(),
 
 			StoreFormatVersion: message.GetStoreFormatVersion(),

@@ -22,6 +22,7 @@ func EncodeRecord(record membership.Record) *clusterv1.NodeRecord {
 		SessionAddress:     record.SessionAddress,
 		ClientAddress:      record.ClientAddress,
 		TlsClientAddress:   record.TLSClientAddress,
+		ListenerId:         record.ListenerID,
 		Draining:           record.IsDraining(),
 		Version:            record.Version,
 		OpenSlotsKnown:     record.OpenRequestsKnown,
@@ -67,6 +68,7 @@ func DecodeRecord(message *clusterv1.NodeRecord) membership.Record {
 			SessionAddress:   message.SessionAddress,
 			ClientAddress:    message.ClientAddress,
 			TLSClientAddress: message.TlsClientAddress,
+			ListenerID:       message.ListenerId,
 			Version:          message.Version,
 
 			StoreFormatVersion: message.StoreFormatVersion,
