@@ -131,16 +131,18 @@ func (e *Endpoint) addPool(pool *idlePool) (ok bool) {
 func (e *Endpoint) lowerLimitTemporarily(openCount int32) {
 	if e.keptCount.Load() > 0 {
 		e.config.History.LowerLimitTemporarily(openCount, reactor.ReadClock())
-		e.closeIdleAboveBounds()
+		e.closeIdleAboveBounds(nil)
 	}
 }
 
-// closeIdleAboveBounds does not wait for the loops.
-func (e *Endpoint) closeIdleAboveBounds() {
+// closeIdleAboveBounds acts on each pool but exemptPool, which may be nil. It does not wait for their loops.
+func (e *Endpoint) closeIdleAboveBounds(exemptPool *idlePool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, pool := range e.pools {
-		pool.worker.loop.Post(pool.closeAboveBounds)
+		if pool != exemptPool {
+			pool.worker.loop.Post(pool.closeAboveBounds)
+		}
 	}
 }
 

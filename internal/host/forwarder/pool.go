@@ -88,7 +88,7 @@ func (p *idlePool) hasInput(idle *appConn) bool {
 // dial first closes idle connections, if the new one would exceed the app's limit.
 func (p *idlePool) dial(protocol Protocol) (*appConn, error) {
 	if !p.closeAboveLimit(1) && p.endpoint.keptCount.Load() > 0 {
-		defer p.endpoint.closeIdleAboveBounds()
+		defer p.endpoint.closeIdleAboveBounds(p)
 	}
 	return dialApp(p, protocol)
 }
@@ -129,7 +129,7 @@ func (p *idlePool) tryKeep(idle *appConn, service string) bool {
 		p.endpoint.maxKeptCount.Store(count)
 	}
 	if count > maxKeptPerInstance && !p.evictConnection() {
-		p.endpoint.closeIdleAboveBounds()
+		p.endpoint.closeIdleAboveBounds(p)
 	}
 	return true
 }

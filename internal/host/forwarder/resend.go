@@ -155,7 +155,7 @@ func (e *Endpoint) recordFailedRequest(loss connectionLoss) {
 	case isSignaled(e.instance.Exited()):
 	case loss.mayBeRefusal:
 		e.config.History.LowerLimitPermanently(loss.openCount)
-		e.closeIdleAboveBounds()
+		e.closeIdleAboveBounds(nil)
 	case loss.isReused && e.config.History.DisableReuse() && e.config.OnReuseDisabled != nil:
 		e.config.OnReuseDisabled()
 	}
