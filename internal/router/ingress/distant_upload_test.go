@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"os/exec"
 	"runtime"
@@ -15,7 +14,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/router/ingress"
@@ -25,8 +26,10 @@ import (
 // delayedLink is a network namespace in which 10.0.0.2 is the local address, after a round trip of 100 ms.
 type delayedLink struct {
 	tasks chan func()
-	// peakBytes is the most that was in flight in one half of a round trip, after the first 8 MiB.
-	peakBytes atomic.Int64
+	// tcpWindow is the largest window that a server has advertised after the first 8 MiB of an upload.
+	tcpWindow atomic.Uint32
+	// streamCredit is the largest WINDOW_UPDATE of a stream, on a connection with HTTP/2 and without TLS.
+	streamCredit atomic.Uint32
 }
 
 // runInside runs task on the namespace's thread. Its sockets stay in the namespace.
@@ -69,17 +72,15 @@ func (l *delayedLink) reflectPackets(device *os.File) {
 		data    []byte
 		dueTime time.Time
 	}
-	var flightBytes atomic.Int64
 	packets := make(chan packet, 100_000)
 	defer close(packets)
 	go func() {
 		for delayed := range packets {
 			time.Sleep(time.Until(delayed.dueTime))
-			flightBytes.Add(-int64(len(delayed.data)))
 			_, _ = device.Write(delayed.data)
 		}
 	}()
-	buffer, totalBytes := make([]byte, 2048), 0
+	buffer := make([]byte, 2048)
 	for {
 		size, err := device.Read(buffer)
 		if err != nil {
@@ -88,13 +89,49 @@ func (l *delayedLink) reflectPackets(device *os.File) {
 		data := bytes.Clone(buffer[:size])
 		copy(data[12:16], buffer[16:20]) // Swapping the IPv4 addresses changes no checksum.
 		copy(data[16:20], buffer[12:16])
-		flightBytes.Add(int64(size))
-		totalBytes += size
-		if totalBytes > 8<<20 {
-			l.peakBytes.Store(max(l.peakBytes.Load(), flightBytes.Load()))
-		}
 		packets <- packet{data, time.Now().Add(50 * time.Millisecond)}
 	}
+}
+
+// observedConn is a client's connection, which records the windows of its server in link.
+type observedConn struct {
+	*net.TCPConn
+	link  *delayedLink
+	input *io.PipeWriter
+}
+
+func (l *delayedLink) observeConn(conn *net.TCPConn) observedConn {
+	frames, input := io.Pipe()
+	go func() {
+		defer frames.Close()
+		for framer := http2.NewFramer(nil, frames); ; {
+			frame, err := framer.ReadFrame()
+			if err != nil {
+				return
+			}
+			if update, isUpdate := frame.(*http2.WindowUpdateFrame); isUpdate && update.StreamID != 0 {
+				l.streamCredit.Store(max(l.streamCredit.Load(), update.Increment))
+			}
+		}
+	}()
+	return observedConn{conn, l, input}
+}
+
+func (c observedConn) Read(buffer []byte) (int, error) {
+	size, err := c.TCPConn.Read(buffer)
+	_, _ = c.input.Write(buffer[:size]) // fails unless the input is HTTP/2 frames
+	return size, err
+}
+
+func (c observedConn) Write(data []byte) (int, error) {
+	if rawConn, err := c.SyscallConn(); err == nil {
+		_ = rawConn.Control(func(fd uintptr) {
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Bytes_acked > 8<<20 {
+				c.link.tcpWindow.Store(max(c.link.tcpWindow.Load(), info.Snd_wnd))
+			}
+		})
+	}
+	return c.TCPConn.Write(data)
 }
 
 // measureUpload sends 20 MiB over a new connection to listener, which is inside the namespace.
@@ -105,10 +142,12 @@ func (l *delayedLink) measureUpload(client *routertest.Client, listener net.List
 			conn, err = net.Dial("tcp", fmt.Sprint("10.0.0.2:", listener.Addr().(*net.TCPAddr).Port))
 			return err
 		})
-		if err == nil {
-			context.AfterFunc(client.T.Context(), func() { conn.Close() })
+		if err != nil {
+			return nil, err
 		}
-		return conn, err
+		observed := l.observeConn(conn.(*net.TCPConn))
+		context.AfterFunc(client.T.Context(), func() { _, _ = observed.Close(), observed.input.Close() })
+		return observed, nil
 	}
 	startTime := time.Now()
 	require.Equal(client.T, fmt.Sprint(bodySize), client.Fetch(http.MethodPost, "app", bytes.NewReader(make([]byte, bodySize))).Text)
@@ -120,27 +159,26 @@ func writeBodySize(w http.ResponseWriter, r *http.Request) {
 	fmt.Fprint(w, byteCount)
 }
 
+// The test checks the windows that the router offers. How much of them the client fills depends on the machine's load.
 func TestDistantUploadGetsALargeWindow(t *testing.T) {
 	t.Parallel()
-	for _, protocol := range []string{"http1-tls", "h2"} {
-		link, direct := startDelayedLink(t), &httptest.Server{Config: &http.Server{Handler: http.HandlerFunc(writeBodySize)}, EnableHTTP2: protocol == "h2"}
+	const minWindow uint32 = 640 << 10
+	for _, protocol := range []string{"http1-tls", "h2c"} {
+		link := startDelayedLink(t)
 		var listeners ingress.Listeners
 		require.NoError(t, link.runInside(func() (err error) {
-			if direct.Listener, err = net.Listen("tcp", "10.0.0.1:0"); err == nil {
-				listeners, err = ingress.Listen("10.0.0.1:0", "10.0.0.1:0")
-			}
+			listeners, err = ingress.Listen("10.0.0.1:0", "10.0.0.1:0")
 			return err
 		}))
-		f := routertest.Start(t, writeBodySize, func(f *routertest.Fixture) { f.Listeners = listeners })
-		duration := link.measureUpload(f.NewClient(protocol), listeners.TLS)
-		peakBytes := link.peakBytes.Load()
-		if testing.Verbose() {
-			direct.StartTLS()
-			t.Logf("%s: %v through the router, %v direct", protocol, duration, link.measureUpload(f.NewClient(protocol), direct.Listener))
-			direct.Close()
+		f, listener := routertest.Start(t, writeBodySize, func(f *routertest.Fixture) { f.Listeners = listeners }), listeners.TLS
+		if protocol == "h2c" {
+			listener = listeners.Plain
 		}
-		if peakBytes <= 640<<10 {
-			t.Errorf("%s had at most %d bytes in flight", protocol, peakBytes)
+		duration := link.measureUpload(f.NewClient(protocol), listener)
+		t.Logf("%s: %v, TCP window %d, stream credit %d", protocol, duration, link.tcpWindow.Load(), link.streamCredit.Load())
+		assert.Greater(t, link.tcpWindow.Load(), minWindow, protocol)
+		if protocol == "h2c" {
+			assert.Greater(t, link.streamCredit.Load(), minWindow)
 		}
 	}
 }
