@@ -36,6 +36,7 @@ func TestStateSurvivesRestore(t *testing.T) {
 		"task_files", "execution_seal", "many_descriptors", "mremap_near_limits",
 		"mremap_of_read_only_memory", "reader_during_mremap_in_place",
 		"advice_after_discard", "lock_after_mremap", "discard_of_locked_memory", "discard_beside_changing_flags",
+		"fork_exclusion_after_discard", "discard_after_mlockall", "mremap_after_mlockall", "discard_near_limits",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -29,7 +29,7 @@ const (
 	// SyscallAddress holds a syscall instruction, for a tracer to execute.
 	SyscallAddress = startupAddress - 16
 
-	// ProgramVariable is 8 bytes of private memory that the stub leaves to programs.
+	// ProgramVariable is 16 bytes of private memory that the stub leaves to programs.
 	ProgramVariable = ReservedStart + 0x1020
 )
 

@@ -90,7 +90,7 @@ func (c *blockedCall) sendResponse(message response) error {
 }
 
 func (c *blockedCall) discardsContent() bool {
-	return c.number == unix.SYS_MADVISE && uint32(c.arguments[2]) != unix.MADV_WIPEONFORK
+	return c.number == unix.SYS_MADVISE && slices.Contains(discardingAdvice, uint32(c.arguments[2]))
 }
 
 // allowsConcurrentAccess reports whether other threads may legitimately write to

@@ -12,9 +12,11 @@ import (
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
 
-// guardedAdvice lists the madvise operations whose effect depends on whether
-// memory is anonymous. All but MADV_WIPEONFORK discard the content.
-var guardedAdvice = []uint32{unix.MADV_DONTNEED, unix.MADV_FREE, unix.MADV_DONTNEED_LOCKED, image.AdviceGuardInstall, unix.MADV_WIPEONFORK}
+// The madvise operations whose effect depends on whether memory is anonymous, or which a discard must know of.
+var (
+	discardingAdvice = []uint32{unix.MADV_DONTNEED, unix.MADV_FREE, unix.MADV_DONTNEED_LOCKED, image.AdviceGuardInstall}
+	guardedAdvice    = append([]uint32{unix.MADV_WIPEONFORK, unix.MADV_DONTFORK, unix.MADV_DOFORK}, discardingAdvice...)
+)
 
 // assembleFilter returns a filter that reports mremap, guardedAdvice, the calls of Machine
 // and those that read CPU time, except when the stub's code makes the call.

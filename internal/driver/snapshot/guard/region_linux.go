@@ -2,11 +2,13 @@ package guard
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 	"cirrus.example/cirrus/internal/driver/snapshot/tracee"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
@@ -50,8 +52,22 @@ type syscallInjector interface {
 	Syscall(address uint64, number int, arguments ...uint64) (uint64, error)
 }
 
-func replaceWithZeros(thread syscallInjector, r region) error {
-	_, err := thread.Syscall(syscallvm.SyscallAddress, unix.SYS_MMAP, r.Start, r.Size(), uint64(r.protection), anonymousFlags|unix.MAP_FIXED)
+// replaceWithZeros maps unlocked anonymous memory over r. A new mapping would inherit the app's
+// mlockall(MCL_FUTURE), so it grows a copy of the page at plan.TemplateAddress onto r.
+func replaceWithZeros(thread syscallInjector, r region) (err error) {
+	const copyAddress, moveFlags = plan.TemplateAddress + image.PageSize, unix.MREMAP_MAYMOVE | unix.MREMAP_FIXED
+	call := func(number int, arguments ...uint64) {
+		if err == nil {
+			_, err = thread.Syscall(syscallvm.SyscallAddress, number, arguments...)
+		}
+	}
+	call(unix.SYS_MUNLOCK, plan.TemplateAddress, image.PageSize) // MCL_CURRENT may have locked it.
+	call(unix.SYS_MREMAP, plan.TemplateAddress, image.PageSize, image.PageSize, moveFlags|unix.MREMAP_DONTUNMAP, copyAddress)
+	call(unix.SYS_MPROTECT, copyAddress, image.PageSize, uint64(r.protection))
+	call(unix.SYS_MREMAP, copyAddress, image.PageSize, r.Size(), moveFlags, r.Start)
+	if errors.Is(err, unix.ENOMEM) { // Only mmap deducts the replaced memory before it checks RLIMIT_AS and RLIMIT_DATA.
+		_, err = thread.Syscall(syscallvm.SyscallAddress, unix.SYS_MMAP, r.Start, r.Size(), uint64(r.protection), anonymousFlags|unix.MAP_FIXED)
+	}
 	return err
 }
 

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
 
@@ -22,14 +23,20 @@ func findOwnAreas(t *testing.T, addresses image.Range) []procfs.Area {
 	return areas
 }
 
-// mergeChecker executes calls in this process, and fails the test at an mmap that could merge into the next area.
-type mergeChecker struct{ t *testing.T }
+// mergeChecker executes calls in this process, and fails the test at a new area that could merge into the next area.
+type mergeChecker struct {
+	t          *testing.T
+	protection uint64 // of the latest mprotect
+}
 
-func (c mergeChecker) Syscall(_ uint64, number int, arguments ...uint64) (uint64, error) {
-	if number == unix.SYS_MMAP {
-		end := arguments[0] + arguments[1]
+func (c *mergeChecker) Syscall(_ uint64, number int, arguments ...uint64) (uint64, error) {
+	if number == unix.SYS_MPROTECT {
+		c.protection = arguments[2]
+	}
+	if number == unix.SYS_MREMAP && arguments[3]&unix.MREMAP_DONTUNMAP == 0 {
+		end := arguments[4] + arguments[2]
 		next := findOwnAreas(c.t, image.Range{Start: end, End: end + 1})[0]
-		require.NotEqual(c.t, int(arguments[2]), next.Protection, "a chunk has the protection of the next area")
+		require.NotEqual(c.t, int(c.protection), next.Protection, "a chunk has the protection of the next area")
 	}
 	var padded [6]uintptr
 	for index, argument := range arguments {
@@ -42,6 +49,8 @@ func (c mergeChecker) Syscall(_ uint64, number int, arguments ...uint64) (uint64
 
 func TestConversionDoesNotDependOnTheMergeOrder(t *testing.T) {
 	const size, readWrite = 5 << 20, unix.PROT_READ | unix.PROT_WRITE
+	_, err := (&mergeChecker{t: t}).Syscall(0, unix.SYS_MMAP, plan.TemplateAddress, image.PageSize, unix.PROT_NONE, anonymousFlags|unix.MAP_FIXED)
+	require.NoError(t, err)
 	for name, test := range map[string]struct{ protection, nextProtection int }{
 		"writable":                       {readWrite, readWrite},
 		"writable before write-only":     {readWrite, unix.PROT_WRITE},
@@ -65,7 +74,7 @@ func TestConversionDoesNotDependOnTheMergeOrder(t *testing.T) {
 			start := uint64(uintptr(unsafe.Pointer(&content[0])))
 			r := region{Range: image.Range{Start: start, End: start + size}, protection: test.protection}
 			sources := []image.Range{{Start: start, End: r.End - image.PageSize}}
-			require.NoError(t, replacePages(mergeChecker{t}, memory, r, sources, findOwnAreas(t, image.Range{Start: start, End: r.End + 1})))
+			require.NoError(t, replacePages(&mergeChecker{t: t}, memory, r, sources, findOwnAreas(t, image.Range{Start: start, End: r.End + 1})))
 
 			areas := findOwnAreas(t, r.Range)
 			require.Len(t, areas, 1)

@@ -14,7 +14,7 @@ const maxTransferSize = 1 << 30
 
 func (c *compiler) restoreMemory(process *image.Process) {
 	if c.mode != Eager {
-		c.Call("map the image marker", unix.SYS_MMAP, MarkerAddress, image.PageSize, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_FIXED, c.descriptors.Image, 0)
+		c.prepareForGuard(process)
 	}
 	// Mappings are grouped by file, so that each file is opened once.
 	type source struct{ inode, accessMode int }
@@ -107,18 +107,26 @@ func (c *compiler) copySegment(segment image.Segment) {
 // ENOMEM if the range has gaps.
 func (c *compiler) restoreAdvice(mappings []image.Mapping) {
 	for _, advice := range []int{unix.MADV_DONTFORK, unix.MADV_WIPEONFORK, unix.MADV_HUGEPAGE} {
-		for first := 0; first < len(mappings); first++ {
-			end := first
-			for end < len(mappings) && mappings[end].Advice&(1<<advice) != 0 &&
-				(mappings[end].Start < syscallvm.ReservedStart) == (mappings[first].Start < syscallvm.ReservedStart) {
-				end++
-			}
-			if end > first {
-				c.CallOptional("madvise", unix.SYS_MADVISE, mappings[first].Start, mappings[end-1].End-mappings[first].Start, advice)
-				first = end - 1
-			}
+		for _, run := range listAdvisedRanges(mappings, advice) {
+			c.CallOptional("madvise", unix.SYS_MADVISE, run.Start, run.Size(), advice)
 		}
 	}
+}
+
+// listAdvisedRanges returns the extent of each run of mappings that have advice. None spans the stub's range.
+func listAdvisedRanges(mappings []image.Mapping, advice int) (runs []image.Range) {
+	for first := 0; first < len(mappings); first++ {
+		end := first
+		for end < len(mappings) && mappings[end].Advice&(1<<advice) != 0 &&
+			(mappings[end].Start < syscallvm.ReservedStart) == (mappings[first].Start < syscallvm.ReservedStart) {
+			end++
+		}
+		if end > first {
+			runs = append(runs, image.Range{Start: mappings[first].Start, End: mappings[end-1].End})
+			first = end - 1
+		}
+	}
+	return runs
 }
 
 func (c *compiler) applyPatches(pid int) {

@@ -703,14 +703,36 @@ def check_discard_beside_changing_flags():
 
 
 def check_discard_after_mlockall():
-    memory = map_nonzero_pages(4)
+    buffers = [map_nonzero_pages(page_count) for page_count in (4, 4096)]
     yield
+    resource.setrlimit(resource.RLIMIT_MEMLOCK, (4 << 20, 4 << 20))
     assert libc.mlockall(2) == 0  # MCL_FUTURE
-    errors = [get_errno(memory.madvise, mmap.MADV_DONTNEED) for _ in range(2)]
+    errors = [get_errno(memory.madvise, mmap.MADV_DONTNEED) for memory in buffers * 2]
     libc.munlockall()
-    if errors == [None, errno.EINVAL]:
-        yield "the first discard locked the range"
-    assert errors == [None, None], errors
+    assert errors == [None] * 4, errors
+    assert not any(any(memory[::mmap.PAGESIZE]) for memory in buffers)
+
+
+def check_mremap_after_mlockall():
+    memory = map_nonzero_pages(4096)
+    yield
+    resource.setrlimit(resource.RLIMIT_MEMLOCK, (4 << 20, 4 << 20))
+    assert libc.mlockall(2) == 0  # MCL_FUTURE
+    memory.resize(2 * len(memory))
+    error = get_errno(memory.madvise, mmap.MADV_DONTNEED, 0, mmap.PAGESIZE)
+    libc.munlockall()
+    assert error is None and memory[::mmap.PAGESIZE].strip(b"\0") == b"x" * 4095
+
+
+def check_discard_near_limits():
+    memory = map_nonzero_pages(4096)
+    yield
+    status = Path("/proc/self/status").read_text().split()
+    for limit, field in (resource.RLIMIT_AS, "VmSize:"), (resource.RLIMIT_DATA, "VmData:"):
+        limit_bytes = int(status[status.index(field) + 1]) * 1024 + len(memory) // 2
+        resource.setrlimit(limit, (limit_bytes, limit_bytes))
+    memory.madvise(mmap.MADV_DONTNEED)
+    assert not any(memory[::mmap.PAGESIZE])
 
 
 def lock_memory(memory):
