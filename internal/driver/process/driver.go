@@ -42,7 +42,7 @@ const (
 	retainedFileDivisor = 16
 	// reservePercent of a host's dormant services wake in the largest expected burst, on average.
 	reservePercent = 7
-	// descriptorsPerReserved keeps the reserve, at six descriptors a sandbox,
+	// descriptorsPerReserved keeps the reserve, at five descriptors a sandbox,
 	// within 60% of the host's limit.
 	descriptorsPerReserved = 10
 	resolverPath           = "/etc/resolv.conf"
@@ -87,6 +87,7 @@ type Driver struct {
 	suspendedTrialSlots   *semaphore.Weighted
 	suspendedTrialTimeout time.Duration
 	checkpointTimeout     time.Duration // see killIfUnstoppable
+	overdueWorkTimeout    time.Duration
 	maxPauseDuration      time.Duration // see checkPause
 
 	// poolMutex serializes the writers of the fields below; a wake only loads them.
@@ -117,6 +118,7 @@ func createDriver(config Config) (*Driver, error) {
 	d := &Driver{capacity: newCapacityMonitor(), stopResidency: stopResidency, suspendedTrialTimeout: defaultSuspendedTrialTimeout}
 	d.suspendedTrialSlots = semaphore.NewWeighted(int64(max(2, runtime.NumCPU()/4)))
 	d.checkpointTimeout, d.maxPauseDuration = defaultCheckpointTimeout, defaultMaxPauseDuration
+	d.overdueWorkTimeout = defaultOverdueWorkTimeout
 	if err := d.initialize(config); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// overdueWorkTimeout bounds how long a first request waits for the I/O and long computations of overdue timers.
-	overdueWorkTimeout = 3 * time.Second
+	// defaultOverdueWorkTimeout bounds how long a first request waits for the I/O and long computations of overdue timers.
+	defaultOverdueWorkTimeout = 3 * time.Second
 	// minUnsettledDuration is below the CPU time after which a restore stops waiting for a thread.
 	minUnsettledDuration = 80 * time.Millisecond
 )
@@ -116,7 +116,7 @@ func (i *instance) waitForOverdueTimers(ctx context.Context) {
 // observeOverdueWork waits for quiescence, and records whether a server has left the app without a reply, as in a
 // protocol that has none. It outlasts a shortened wait, so that a server that replies again restores the full one.
 func (i *instance) observeOverdueWork() {
-	timeout := overdueWorkTimeout
+	timeout := i.origin.driver.overdueWorkTimeout
 	if i.snapshot.manifest.IsNeverQuiescent {
 		timeout = minQuiescenceTimeout
 	}
