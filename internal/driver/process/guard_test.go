@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -31,6 +32,33 @@ func TestGoAppThatReadsCPUTimeSurvivesAStallOfTheGuard(t *testing.T) {
 		_, violation := fetchBody(app, "/read-cpu-time", "2000")
 		return violation
 	})
+}
+
+func TestBootedGoAppThatReadsCPUTimeSurvivesAStallOfTheGuard(t *testing.T) {
+	t.Parallel()
+	const stallDuration = 5 * time.Second
+	d := startDriverWithCgroups(t)
+	app := restoreSnapshot(t, d, buildSnapshot(t, d, driver.BuildSpec{StartMode: driver.StartBoot})).(*instance)
+	resumeGuard := sync.OnceFunc(app.sandbox.PauseGuard())
+	defer resumeGuard()
+	time.AfterFunc(stallDuration, resumeGuard)
+	require.Equal(t, "ok", callApp(t, app, "/read-cpu-time", "2000"))
+}
+
+func TestBootedAppReadsCPUTimeAndMovesMemoryWithoutTheGuard(t *testing.T) {
+	t.Parallel()
+	const code = `
+import mmap, resource
+memory = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE)
+memory.madvise(mmap.MADV_DONTFORK)
+memory.resize(1 << 20)
+os.times()
+print(min(time.process_time(), time.thread_time(), sum(resource.getrusage(resource.RUSAGE_SELF)[:2])) > 0)`
+	d := startDriver(t, Config{})
+	app := restoreSnapshot(t, d, buildInterpreter(t, d, driver.StartBoot)).(*instance)
+	require.Empty(t, callApp(t, app, "/", "pass"))
+	defer app.sandbox.PauseGuard()()
+	require.Equal(t, "True", callApp(t, app, "/", code))
 }
 
 func TestSleepTrialWaitsForAStalledGuard(t *testing.T) {

@@ -84,7 +84,6 @@ func (i *instance) startMonitoring() {
 }
 
 func (i *instance) stopMonitoring() {
-	i.sandbox.SetFailureObserver(nil)
 	i.crashes.Close()
 	i.sockets.Close()
 }

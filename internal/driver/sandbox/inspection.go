@@ -88,7 +88,7 @@ func (i *SocketInspector) Close() {
 	}
 }
 
-// SetFailureObserver is guard.Guard.SetFailureObserver. It lasts until the next call for the sandbox's slot.
+// SetFailureObserver is guard.Guard.SetFailureObserver.
 func (s *Sandbox) SetFailureObserver(observe func(threadID int, stopOtherThreads func() error)) {
-	s.slot.guard.SetFailureObserver(observe)
+	s.guard.SetFailureObserver(observe)
 }

@@ -28,10 +28,10 @@ func (s *Sandbox) Settled() <-chan struct{} { return s.target.Settled() }
 func (s *Sandbox) Resumed() <-chan struct{} { return s.target.Resumed() }
 
 // PauseGuard keeps the memory guard from using ptrace until resume is called.
-func (s *Sandbox) PauseGuard() (resume func()) { return s.slot.guard.Pause() }
+func (s *Sandbox) PauseGuard() (resume func()) { return s.guard.Pause() }
 
 // IsGuardBusy reports whether a thread waits for the memory guard, and so only appears to sleep.
-func (s *Sandbox) IsGuardBusy() bool { return s.slot.guard.IsBusy() }
+func (s *Sandbox) IsGuardBusy() bool { return s.guard.IsBusy() }
 
 // CountVoluntarySwitches returns how often the sandbox's current threads have blocked.
 func (s *Sandbox) CountVoluntarySwitches() (count int) {

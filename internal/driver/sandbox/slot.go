@@ -16,7 +16,6 @@ import (
 	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
 	"cirrus.example/cirrus/internal/driver/sandbox/egress"
 	"cirrus.example/cirrus/internal/driver/sandbox/seccomp"
-	"cirrus.example/cirrus/internal/driver/snapshot/guard"
 	"cirrus.example/cirrus/internal/driver/snapshot/restore"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
@@ -45,8 +44,7 @@ type slot struct {
 	group               *cgroup.Group    // nil if the host cannot use cgroups
 	endpoint            *egress.Endpoint // nil if the kernel cannot proxy outbound traffic
 	isUsed              bool             // a sandbox has been created in it; only the first may boot an app
-	guard               *guard.Guard
-	oomKillCount        int64 // before the current sandbox
+	oomKillCount        int64            // before the current sandbox
 
 	isEgressDisabled bool
 }
@@ -147,9 +145,7 @@ func (s *slot) restrictSlotParent(ctx context.Context, _ *Config) error {
 	if _, err := s.slotParent.Run(ctx, program); err != nil {
 		return err
 	}
-	var err error
-	s.guard, err = restore.Initialize(ctx, s.slotParent, s.slotParentPID)
-	return err
+	return restore.Initialize(ctx, s.slotParent, s.slotParentPID)
 }
 
 // addSysctls configures the slot's namespaces from its first sandbox, which has
@@ -261,9 +257,6 @@ func (s *slot) destroy() error {
 		unix.Close(int(slotParent))
 	}
 	s.releaseIDs()
-	if s.guard != nil {
-		s.guard.Close()
-	}
 	if s.endpoint != nil {
 		s.endpoint.Close()
 	}

@@ -9,6 +9,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
 	"cirrus.example/cirrus/internal/driver/sandbox/egress"
+	"cirrus.example/cirrus/internal/driver/snapshot/guard"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 	"cirrus.example/cirrus/internal/model/imagefs"
@@ -87,8 +88,14 @@ func (p *Pool) Create(ctx context.Context, spec Spec) (sandbox *Sandbox, err err
 	return sandbox, nil
 }
 
-func (s *Sandbox) applySpec(ctx context.Context, spec Spec) error {
+func (s *Sandbox) applySpec(ctx context.Context, spec Spec) (err error) {
 	s.spec, s.hostnames = spec, completeHostnames(spec.Identity.Hostnames)
+	s.guard, err = guard.Install(ctx, s.channel, guard.Config{
+		IsRestored: spec.StartMethod == StartByRestore, Machine: s.view, CoreCount: float64(s.cpuMillicores) / 1000,
+	})
+	if err != nil {
+		return err
+	}
 	if spec.DisablesEgress {
 		s.DisableEgress()
 	}

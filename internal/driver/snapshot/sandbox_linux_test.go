@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
+	"cirrus.example/cirrus/internal/driver/snapshot/guard"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/pager"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
@@ -114,7 +115,8 @@ func startSandbox(tb testing.TB, requestCount int) *sandbox {
 	}
 	require.NoError(tb, command.Start())
 	s.pid = command.Process.Pid
-	guard, err := restore.Initialize(ctx, channel, s.pid)
+	require.NoError(tb, restore.Initialize(ctx, channel, s.pid))
+	guard, err := guard.Install(ctx, channel, guard.Config{IsRestored: true})
 	require.NoError(tb, err)
 	s.pauseGuard = guard.Pause
 	s.stop = sync.OnceFunc(func() {

@@ -81,6 +81,7 @@ func TestUnsupportedStateIsNamed(t *testing.T) {
 		"multicast_membership":  "the membership of a multicast group",
 		"socket_filter":         "a socket with a BPF filter",
 		"alarm":                 "a pending alarm",
+		"future_lock":           "mlockall(MCL_FUTURE)",
 		"locked_memory":         "memory locked with mlock",
 		"scheduling_policy":     "scheduling policy 5",
 		"directory_scan":        "a partly read directory",

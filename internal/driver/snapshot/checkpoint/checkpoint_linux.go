@@ -120,6 +120,8 @@ type saver struct {
 	stopTime       time.Time
 	clocksReadAt   time.Time
 	relativeTimers []relativeTimer
+	// sandboxFilterCount counts the seccomp filters of an app that has installed none.
+	sandboxFilterCount int
 }
 
 // Save stops the app, writes its image and kills it. The caller then kills and
@@ -179,6 +181,11 @@ func (s *saver) openSandbox() (err error) {
 	if s.initStatus.GetInt("NSpid") != image.InitPID {
 		return fmt.Errorf("InitPID %d is not the init of a pid namespace", s.InitPID)
 	}
+	parentStatus, err := procfs.ReadFields(s.initStatus.GetInt("PPid"), "status")
+	if err != nil {
+		return err
+	}
+	s.sandboxFilterCount = parentStatus.GetInt("Seccomp_filters") + 1 // Init itself may lack the guard's.
 	// A descriptor that leaked from the host would be saved, and drained, as the app's.
 	numbers, err := procfs.ListNumbers(s.InitPID, "fd")
 	if err != nil {

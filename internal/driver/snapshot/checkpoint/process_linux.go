@@ -159,7 +159,14 @@ func (p *process) prepareInjection(areas []procfs.Area) error {
 	if errors.Is(err, unix.EEXIST) {
 		return newUnsupportedError("memory at the reserved address %#x", outputAddress)
 	}
-	p.hasOutputPage = err == nil
+	if err != nil {
+		return err
+	}
+	p.hasOutputPage = true
+	_, err = p.threads[0].Syscall(p.syscallAddress, unix.SYS_MSYNC, outputAddress, image.PageSize, unix.MS_INVALIDATE)
+	if errors.Is(err, unix.EBUSY) { // The new page is locked.
+		return newUnsupportedError("the setting of mlockall(MCL_FUTURE)")
+	}
 	return err
 }
 

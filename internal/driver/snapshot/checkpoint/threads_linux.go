@@ -65,7 +65,7 @@ func (s *saver) saveThread(p *process, traced *tracee.Thread, thread *image.Thre
 	if err := errors.Join(statusErr, statErr, nameErr); err != nil {
 		return err
 	}
-	if status.GetInt("Seccomp_filters") > s.initStatus.GetInt("Seccomp_filters") {
+	if status.GetInt("Seccomp_filters") > s.sandboxFilterCount {
 		return newUnsupportedError("a seccomp filter that the app installed")
 	}
 	if err := s.checkScheduling(status, stat); err != nil {

@@ -14,15 +14,10 @@ const (
 	maxCPUBurst  = 250 * time.Millisecond
 )
 
-// newCPUBudget returns a token bucket of nanoseconds of CPU time.
-func newCPUBudget() *rate.Limiter {
-	return rate.NewLimiter(rate.Limit(minCoreShare*float64(time.Second)), int(maxCPUBurst))
-}
-
-// SetCPULimit gives the guard as much CPU time as the app has, though it never uses more than one core. While it
-// is throttled, the app's threads queue in their calls, and Go's runtime starts another for each, up to the task limit.
-func (g *Guard) SetCPULimit(coreCount float64) {
-	g.budget.SetLimit(rate.Limit(max(coreCount, minCoreShare) * float64(time.Second)))
+// newCPUBudget returns a token bucket of nanoseconds, with as much CPU time as the app has. While the guard is
+// throttled, the app's threads queue in their calls, and Go's runtime starts another for each, up to the task limit.
+func newCPUBudget(coreCount float64) *rate.Limiter {
+	return rate.NewLimiter(rate.Limit(max(coreCount, minCoreShare)*float64(time.Second)), int(maxCPUBurst))
 }
 
 // runWithinBudget calls work, and then sleeps until budget covers the CPU time that it used.

@@ -9,7 +9,7 @@ import (
 
 func TestContinuousCallsAreLimitedToAShareOfOneCore(t *testing.T) {
 	const workTime, callCount = time.Millisecond, 350
-	budget, startTime := newCPUBudget(), time.Now()
+	budget, startTime := newCPUBudget(0), time.Now()
 	for range callCount {
 		runWithinBudget(budget, func() {
 			for endTime := readThreadCPUTime() + workTime; readThreadCPUTime() < endTime; {
@@ -22,10 +22,8 @@ func TestContinuousCallsAreLimitedToAShareOfOneCore(t *testing.T) {
 
 func TestBudgetFollowsTheCPULimitOfTheApp(t *testing.T) {
 	for coreCount, expectedDelay := range map[float64]time.Duration{2: maxCPUBurst / 2, 0.5: 2 * maxCPUBurst, 0.1: 4 * maxCPUBurst} {
-		g := &Guard{budget: newCPUBudget()}
-		g.SetCPULimit(coreCount)
-		now := time.Now()
-		g.budget.ReserveN(now, int(maxCPUBurst))
-		require.Equal(t, expectedDelay, g.budget.ReserveN(now, int(maxCPUBurst)).DelayFrom(now))
+		budget, now := newCPUBudget(coreCount), time.Now()
+		budget.ReserveN(now, int(maxCPUBurst))
+		require.Equal(t, expectedDelay, budget.ReserveN(now, int(maxCPUBurst)).DelayFrom(now))
 	}
 }

@@ -6,12 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 	"cirrus.example/cirrus/internal/driver/snapshot/tracee"
-	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
 
 // threadStopTimeout kills an exiting process with a thread that cannot stop.
@@ -20,22 +18,6 @@ const threadStopTimeout = 10 * time.Second
 // FailureObserver is called for a process that is about to exit with a non-zero status, while it still
 // has its descriptors. Once stopOtherThreads has succeeded, no thread of that process runs again.
 type FailureObserver func(threadID int, stopOtherThreads func() error)
-
-// listExitInstructions returns the start of the filter, which reports an app's exit_group and exit with a non-zero status.
-func listExitInstructions() []bpf.Instruction {
-	const numberOffset, addressHighOffset, statusOffset = 0, 12, 16 // in struct seccomp_data
-	return []bpf.Instruction{
-		bpf.LoadAbsolute{Off: numberOffset, Size: 4},
-		bpf.JumpIf{Val: unix.SYS_EXIT, SkipTrue: 1},
-		bpf.JumpIf{Val: unix.SYS_EXIT_GROUP, SkipFalse: 6},
-		bpf.LoadAbsolute{Off: statusOffset, Size: 4},
-		bpf.JumpIf{Val: 0, SkipTrue: 3},
-		bpf.LoadAbsolute{Off: addressHighOffset, Size: 4},
-		bpf.JumpIf{Val: syscallvm.ReservedStart >> 32, SkipTrue: 1},
-		bpf.RetConstant{Val: unix.SECCOMP_RET_USER_NOTIF},
-		bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW},
-	}
-}
 
 // SetFailureObserver replaces the observer, which may be nil.
 func (g *Guard) SetFailureObserver(observe FailureObserver) { g.failureObserver.Store(&observe) }

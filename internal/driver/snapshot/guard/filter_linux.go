@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
@@ -12,43 +13,76 @@ import (
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
 
-// The madvise operations whose effect depends on whether memory is anonymous, or which a discard must know of.
-var (
-	discardingAdvice = []uint32{unix.MADV_DONTNEED, unix.MADV_FREE, unix.MADV_DONTNEED_LOCKED, image.AdviceGuardInstall}
-	guardedAdvice    = append([]uint32{unix.MADV_WIPEONFORK, unix.MADV_DONTFORK, unix.MADV_DOFORK}, discardingAdvice...)
-)
+// The offsets in struct seccomp_data. Each but the first is that of a 32-bit half.
+const numberOffset, addressHighOffset, firstArgumentOffset, thirdArgumentOffset = 0, 12, 16, 32
 
-// assembleFilter returns a filter that reports mremap, guardedAdvice, the calls of Machine
-// and those that read CPU time, except when the stub's code makes the call.
-func assembleFilter() ([]byte, error) {
-	const numberOffset, addressHighOffset, clockOffset, adviceOffset = 0, 12, 16, 32 // in struct seccomp_data
-	// The jumps lead to the first two instructions after the count comparisons of the advice.
-	count := uint8(len(guardedAdvice))
-	instructions := []bpf.Instruction{
-		bpf.LoadAbsolute{Off: numberOffset, Size: 4},
-		bpf.JumpIf{Val: unix.SYS_SCHED_GETAFFINITY, SkipTrue: count + 12},
-		bpf.JumpIf{Val: unix.SYS_SYSINFO, SkipTrue: count + 11},
-		bpf.JumpIf{Val: unix.SYS_GETRUSAGE, SkipTrue: count + 10},
-		bpf.JumpIf{Val: unix.SYS_TIMES, SkipTrue: count + 9},
-		bpf.JumpIf{Val: unix.SYS_CLOCK_GETTIME, SkipFalse: 4},
-		bpf.LoadAbsolute{Off: clockOffset, Size: 4},
-		bpf.JumpIf{Val: unix.CLOCK_PROCESS_CPUTIME_ID, SkipTrue: count + 6},
-		bpf.JumpIf{Val: unix.CLOCK_THREAD_CPUTIME_ID, SkipTrue: count + 5},
-		bpf.JumpIf{Cond: bpf.JumpGreaterThan, Val: math.MaxInt32, SkipTrue: count + 4, SkipFalse: count + 3},
-		bpf.JumpIf{Val: unix.SYS_MREMAP, SkipTrue: count + 3},
-		bpf.JumpIf{Val: unix.SYS_MADVISE, SkipFalse: count + 1},
-		bpf.LoadAbsolute{Off: adviceOffset, Size: 4},
+// discardingAdvice lists the madvise operations that discard the content of anonymous memory.
+var discardingAdvice = []uint32{unix.MADV_DONTNEED, unix.MADV_FREE, unix.MADV_DONTNEED_LOCKED, image.AdviceGuardInstall}
+
+// rule selects the calls with a number whose argument passes any of tests, or all those calls if there is no test.
+type rule struct {
+	number, argumentOffset uint32
+	tests                  []bpf.JumpIf
+}
+
+func matchAdvice(advice []uint32) rule {
+	result := rule{number: unix.SYS_MADVISE, argumentOffset: thirdArgumentOffset}
+	for _, value := range advice {
+		result.tests = append(result.tests, bpf.JumpIf{Val: value})
 	}
-	for index, advice := range guardedAdvice {
-		instructions = append(instructions, bpf.JumpIf{Val: advice, SkipTrue: count - uint8(index)})
+	return result
+}
+
+// listRules has at most one rule for each number.
+func listRules(isRestored bool) []rule {
+	isFailure := []bpf.JumpIf{{Cond: bpf.JumpNotEqual, Val: 0}}
+	rules := []rule{
+		{unix.SYS_EXIT_GROUP, firstArgumentOffset, isFailure}, {unix.SYS_EXIT, firstArgumentOffset, isFailure},
+		{number: unix.SYS_SCHED_GETAFFINITY}, {number: unix.SYS_SYSINFO},
 	}
-	instructions = append(listExitInstructions(), instructions...)
+	if !isRestored {
+		return append(rules, matchAdvice(discardingAdvice)) // only for reserveGaps
+	}
+	isCPUClock := []bpf.JumpIf{
+		{Val: unix.CLOCK_PROCESS_CPUTIME_ID}, {Val: unix.CLOCK_THREAD_CPUTIME_ID}, {Cond: bpf.JumpGreaterThan, Val: math.MaxInt32},
+	}
+	return append(rules,
+		matchAdvice(slices.Concat(discardingAdvice, []uint32{unix.MADV_WIPEONFORK, unix.MADV_DONTFORK, unix.MADV_DOFORK})),
+		rule{number: unix.SYS_MREMAP}, rule{number: unix.SYS_GETRUSAGE}, rule{number: unix.SYS_TIMES},
+		rule{unix.SYS_CLOCK_GETTIME, firstArgumentOffset, isCPUClock})
+}
+
+// assembleFilter returns a filter that reports the calls that match rules, except those of the stub's code.
+func assembleFilter(rules []rule) ([]byte, error) {
+	allow := bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW}
+	instructions := []bpf.Instruction{bpf.LoadAbsolute{Off: numberOffset, Size: 4}}
+	matchJumps := map[int]bpf.JumpIf{} // by the index of their instruction
+	addMatchJump := func(test bpf.JumpIf) {
+		matchJumps[len(instructions)] = test
+		instructions = append(instructions, test)
+	}
+	for _, rule := range rules {
+		if len(rule.tests) == 0 {
+			addMatchJump(bpf.JumpIf{Val: rule.number})
+			continue
+		}
+		instructions = append(instructions,
+			bpf.JumpIf{Val: rule.number, SkipFalse: uint8(len(rule.tests) + 2)}, bpf.LoadAbsolute{Off: rule.argumentOffset, Size: 4})
+		for _, test := range rule.tests {
+			addMatchJump(test)
+		}
+		instructions = append(instructions, allow)
+	}
+	instructions = append(instructions, allow)
+	for index, jump := range matchJumps {
+		jump.SkipTrue = uint8(len(instructions) - index - 1)
+		instructions[index] = jump
+	}
 	raw, err := bpf.Assemble(append(instructions,
-		bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW},
 		bpf.LoadAbsolute{Off: addressHighOffset, Size: 4},
 		bpf.JumpIf{Val: syscallvm.ReservedStart >> 32, SkipTrue: 1},
 		bpf.RetConstant{Val: unix.SECCOMP_RET_USER_NOTIF},
-		bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW},
+		allow,
 	))
 	if err != nil {
 		return nil, fmt.Errorf("assemble the memory guard filter: %w", err)

@@ -10,6 +10,9 @@
 //
 // The kernel starts the CPU time of a restored process at zero. The filter therefore
 // also reports the calls that read it, and the host adds the time at the checkpoint.
+//
+// A reported call waits for the host, and a signal can interrupt that wait. So a booted app gets a
+// smaller filter, which has only what every app needs: see Machine, FailureObserver and reserveGaps.
 package guard
 
 import (
@@ -34,7 +37,7 @@ type Guard struct {
 	listener *os.File
 	done     chan struct{}
 	budget   *rate.Limiter
-	machine  atomic.Pointer[Machine]
+	machine  Machine
 
 	failureObserver atomic.Pointer[FailureObserver]
 
@@ -43,10 +46,20 @@ type Guard struct {
 	callers             callerCache
 }
 
+// Config describes the app of a Guard.
+type Config struct {
+	// IsRestored is false if the stub will execute a program instead of restoring an image.
+	IsRestored bool
+	// Machine may be nil, in which case the kernel answers its calls.
+	Machine Machine
+	// CoreCount is the app's CPU limit, which also limits the guard.
+	CoreCount float64
+}
+
 // Install adds the filter to a stub that has no_new_privs or CAP_SYS_ADMIN, and
 // starts a goroutine that serves it.
-func Install(ctx context.Context, channel *syscallvm.Channel) (*Guard, error) {
-	filter, err := assembleFilter()
+func Install(ctx context.Context, channel *syscallvm.Channel, config Config) (*Guard, error) {
+	filter, err := assembleFilter(listRules(config.IsRestored))
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +76,10 @@ func Install(ctx context.Context, channel *syscallvm.Channel) (*Guard, error) {
 	}
 	// From Linux 6.6, this switches between the two sides without changing CPU.
 	_ = unix.IoctlSetInt(descriptors[0], unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
-	guard := &Guard{listener: os.NewFile(uintptr(descriptors[0]), "seccomp listener"), done: make(chan struct{}), budget: newCPUBudget()}
+	guard := &Guard{
+		listener: os.NewFile(uintptr(descriptors[0]), "seccomp listener"), done: make(chan struct{}),
+		budget: newCPUBudget(config.CoreCount), machine: config.Machine,
+	}
 	poller, err := guard.listener.SyscallConn()
 	if err != nil {
 		return nil, errors.Join(err, guard.listener.Close())

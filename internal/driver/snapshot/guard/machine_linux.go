@@ -15,9 +15,6 @@ type Machine interface {
 	EncodeSystemInfo() []byte
 }
 
-// SetMachine replaces the source of those results, which at first is the kernel.
-func (g *Guard) SetMachine(machine Machine) { g.machine.Store(&machine) }
-
 func (c *blockedCall) isMachineQuery() bool {
 	return c.number == unix.SYS_SCHED_GETAFFINITY || c.number == unix.SYS_SYSINFO
 }
@@ -25,14 +22,14 @@ func (c *blockedCall) isMachineQuery() bool {
 // answerMachineQuery leaves invalid arguments to the kernel, which returns the right errno.
 func (g *Guard) answerMachineQuery(call *blockedCall) {
 	result := response{flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
-	switch machine := g.machine.Load(); {
-	case machine == nil:
+	switch {
+	case g.machine == nil:
 	case call.number == unix.SYS_SYSINFO:
-		if call.writeOutput(call.arguments[0], (*machine).EncodeSystemInfo()) {
+		if call.writeOutput(call.arguments[0], g.machine.EncodeSystemInfo()) {
 			result = response{}
 		}
 	default:
-		mask, bufferSize := (*machine).EncodeAffinity(), int(uint32(call.arguments[1]))
+		mask, bufferSize := g.machine.EncodeAffinity(), int(uint32(call.arguments[1]))
 		if bufferSize >= len(mask) && bufferSize%8 == 0 && call.writeOutput(call.arguments[2], mask) {
 			result = response{value: uint64(len(mask))}
 		}

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"cirrus.example/cirrus/internal/driver/snapshot/guard"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
@@ -24,20 +23,18 @@ const (
 	timeNamespaceDescriptor
 )
 
-// Initialize empties the address space of the stub with the given pid, resets
-// its signal dispositions and installs the memory guard. Stubs that it forks
-// inherit all three. The caller closes the guard once they are all dead.
-func Initialize(ctx context.Context, channel *syscallvm.Channel, pid int) (*guard.Guard, error) {
-	// The round trip also ensures that execve has finished mapping the vDSO.
-	memoryGuard, err := guard.Install(ctx, channel)
+// Initialize empties the address space of the stub with the given pid, and resets its signal dispositions.
+// Stubs that it forks inherit both. Each that runs an app also needs guard.Install.
+func Initialize(ctx context.Context, channel *syscallvm.Channel, pid int) error {
+	// The round trip ensures that execve has finished mapping the vDSO.
+	_, err := channel.Run(ctx, syscallvm.NewProgram())
+	if err == nil {
+		err = resetProcess(ctx, channel, pid)
+	}
 	if err != nil {
-		return nil, fmt.Errorf("initialize a stub for restores: %w", err)
+		return fmt.Errorf("initialize a stub for restores: %w", err)
 	}
-	if err := resetProcess(ctx, channel, pid); err != nil {
-		memoryGuard.Close()
-		return nil, fmt.Errorf("initialize a stub for restores: %w", err)
-	}
-	return memoryGuard, nil
+	return nil
 }
 
 func resetProcess(ctx context.Context, channel *syscallvm.Channel, pid int) error {

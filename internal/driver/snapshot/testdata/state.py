@@ -454,6 +454,11 @@ def create_alarm():
     yield
 
 
+def create_future_lock():
+    assert libc.mlockall(2) == 0  # MCL_FUTURE
+    yield
+
+
 def create_locked_memory():
     assert call_kernel(149, call_kernel(9, 0, 4096, 3, 0x22, -1, 0), 4096) == 0  # mlock, mmap
     yield
