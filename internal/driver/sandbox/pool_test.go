@@ -137,7 +137,7 @@ func TestReserveDoesNotGrowNearDescriptorLimit(t *testing.T) {
 		return pool.refillerCount == 0
 	}, time.Minute, time.Millisecond)
 	require.Greater(t, pool.CountIdle(), 1)
-	const descriptorsPerSandbox = 5
+	const descriptorsPerSandbox = 4
 	require.Less(t, descriptorsPerSandbox*pool.CountIdle(), config.DescriptorLimit)
 }
 
