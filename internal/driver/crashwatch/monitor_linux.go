@@ -164,7 +164,7 @@ func (m *Monitor) applyEventLocked(event *kernelEvent) (isRelevant bool) {
 		delete(m.trackers, childPID) // The exit of an earlier process with this ID may have been lost.
 		if tracker != nil {
 			m.trackers[childPID] = tracker
-			tracker.recordFork(childPID)
+			tracker.recordFork(childPID, pid)
 		}
 	case tracker == nil:
 	case kind == eventExec:

@@ -25,11 +25,11 @@ const maxExitEventDelay = 250 * time.Millisecond
 
 // process is what a Tracker knows of one process. Tracker.mutex guards it.
 type process struct {
-	pid           int
-	discoveryTime time.Time
+	pid, parentPID int
+	discoveryTime  time.Time
 	// isForkObserved means that the process was created shortly before discoveryTime.
-	isForkObserved                 bool
-	hasExecuted, hasLostMainThread bool
+	isForkObserved                                bool
+	hasExecuted, hasLostMainThread, hasEndedChild bool
 	// isCommand means that it has no socket through which to get a connection, and another process listens.
 	isCommand bool
 	// sockets were read after inspectionTime, which is zero if they are unknown.

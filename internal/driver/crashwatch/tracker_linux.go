@@ -40,9 +40,10 @@ type Tracker struct {
 	processes map[int]*process // those whose exit has not been recorded, without init
 	watches   map[*Watch]struct{}
 	// rootPID is the app's main process, with which the instance ends. It is zero until that is known.
-	rootPID                                  int
-	hasRecordedExit, hasLostEvents, isClosed bool
-	inspections                              inspectionQueue
+	rootPID                 int
+	exitCount               int
+	hasLostEvents, isClosed bool
+	inspections             inspectionQueue
 }
 
 // NewTracker starts to follow app. monitor may be nil.
@@ -84,12 +85,12 @@ func (t *Tracker) DiscoverProcesses() {
 func (t *Tracker) discoverChildrenLocked(parentPID int) {
 	children, _ := procfs.ListChildren(parentPID) // fails if the process has ended
 	for _, pid := range children {
-		t.adoptProcess(pid)
+		t.adoptProcess(pid, parentPID)
 		t.discoverChildrenLocked(pid)
 	}
 }
 
-func (t *Tracker) adoptProcess(pid int) {
+func (t *Tracker) adoptProcess(pid, parentPID int) {
 	if t.monitor != nil {
 		t.monitor.mutex.Lock()
 		defer t.monitor.mutex.Unlock()
@@ -100,7 +101,7 @@ func (t *Tracker) adoptProcess(pid int) {
 	if !isNew || isExiting(pid) {
 		return
 	}
-	t.addProcess(&process{pid: pid})
+	t.addProcess(&process{pid: pid, parentPID: parentPID})
 	if t.monitor != nil {
 		t.monitor.trackers[pid] = t
 	} else {
@@ -108,7 +109,9 @@ func (t *Tracker) adoptProcess(pid int) {
 	}
 }
 
-func (t *Tracker) recordFork(pid int) { t.addProcess(&process{pid: pid, isForkObserved: true}) }
+func (t *Tracker) recordFork(pid, parentPID int) {
+	t.addProcess(&process{pid: pid, parentPID: parentPID, isForkObserved: true})
+}
 
 func (t *Tracker) addProcess(added *process) {
 	t.mutex.Lock()
@@ -150,7 +153,10 @@ func (t *Tracker) recordExit(pid int, status unix.WaitStatus, exitTime time.Time
 	ended := t.processes[pid]
 	delete(t.processes, pid)
 	delete(t.inspections.processes, ended)
-	t.hasRecordedExit = true
+	t.exitCount++
+	if ended != nil && t.processes[ended.parentPID] != nil {
+		t.processes[ended.parentPID].hasEndedChild = true
+	}
 	if ended == nil || status != unknownStatus && !status.Signaled() {
 		return
 	}
@@ -159,49 +165,6 @@ func (t *Tracker) recordExit(pid int, status unix.WaitStatus, exitTime time.Time
 			watch.recordCrashLocked()
 		}
 	}
-}
-
-func (t *Tracker) recordLostEvents() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.hasLostEvents = true
-	go t.repairAfterLostEvents()
-}
-
-// repairAfterLostEvents assumes that a worker of each connection has crashed unobserved, unless no process has ever ended.
-func (t *Tracker) repairAfterLostEvents() {
-	t.discoveryMutex.Lock()
-	defer t.discoveryMutex.Unlock()
-	t.mutex.Lock()
-	isNeeded := t.hasLostEvents
-	t.hasLostEvents = false
-	t.mutex.Unlock()
-	if !isNeeded {
-		return
-	}
-	mayHaveLostChild := slices.ContainsFunc(t.listProcesses(), t.mayHaveLostChild)
-	for _, pid := range t.listExitingProcesses() {
-		t.recordExit(pid, unknownStatus, time.Time{})
-	}
-	t.mutex.Lock()
-	if mayHaveLostChild || t.hasRecordedExit {
-		for watch := range t.watches {
-			watch.recordCrashLocked()
-		}
-	}
-	t.mutex.Unlock()
-	t.discoverChildrenLocked(t.app.InitPID)
-}
-
-// mayHaveLostChild reports whether a child of pid may have ended without an event. It
-// misses one that SA_NOCLDWAIT has removed, for which only hasRecordedExit is evidence.
-func (t *Tracker) mayHaveLostChild(pid int) bool {
-	children, err := procfs.ListChildren(pid)
-	if err != nil || slices.ContainsFunc(children, func(child int) bool { return !t.isTracked(child) }) {
-		return true
-	}
-	stat, err := procfs.ReadStat(pid) // A parent inherits the page faults of each child that it reaps.
-	return err != nil || stat.Numbers[childFaultsField] != 0 || stat.Numbers[ignoredSignalsField]&(1<<(unix.SIGCHLD-1)) != 0
 }
 
 func (t *Tracker) listProcesses() []int {

@@ -151,23 +151,37 @@ for _ in range(100):
 print()
 input()`
 	const killWorker = "pid = start_worker(); os.kill(pid, 9); "
+	const setNoChildWait = "ctypes.CDLL(None).sigaction(signal.SIGCHLD, bytes(136) + bytes([2]) + bytes(15), None); "
 	for name, test := range map[string]struct {
 		preparation, unobservedAction string
 		expectedCrash                 bool
 	}{
-		"one process":         {"", "", false},
-		"surviving worker":    {"start_worker()", "", false},
-		"killed worker":       {"pid = start_worker()", "os.kill(pid, 9); os.waitpid(pid, 0)", true},
-		"killed first worker": {"", killWorker + "os.waitpid(pid, 0)", true},
-		"zombie":              {"", killWorker + "os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)", true},
-		"finished helper":     {"os.system('true')", "", false},
-		"ignored SIGCHLD":     {"signal.signal(signal.SIGCHLD, signal.SIG_IGN)", killWorker + "ctypes.CDLL(None).wait(None)", true},
+		"one process":                {"", "", false},
+		"surviving worker":           {"start_worker()", "", false},
+		"killed worker":              {"pid = start_worker()", "os.kill(pid, 9); os.waitpid(pid, 0)", true},
+		"killed first worker":        {"", killWorker + "os.waitpid(pid, 0)", true},
+		"zombie":                     {"", killWorker + "os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)", true},
+		"finished helper":            {"os.system('true')", "", false},
+		"helper, then killed worker": {"os.system('true')", killWorker + "os.waitpid(pid, 0)", true},
+		"SA_NOCLDWAIT":               {setNoChildWait + "os.system('true')", killWorker + "ctypes.CDLL(None).wait(None)", true},
+		"helper during the loss":     {"", "os.system('true')", false},
+		"ignored SIGCHLD":            {"signal.signal(signal.SIGCHLD, signal.SIG_IGN)", killWorker + "ctypes.CDLL(None).wait(None)", true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			tracker, exchangeLine := trackScript(t, fmt.Sprintf(script, test.preparation, test.unobservedAction))
 			exchangeLine()
 			monitor, watch := tracker.monitor, tracker.StartWatch(client)
-			monitor.receiveEvents()
+			tracker.recordPendingExits()
+			watch.BeginBody()
+			if name == "finished helper" || name == "helper, then killed worker" {
+				require.Eventually(t, func() bool {
+					tracker.mutex.Lock()
+					defer tracker.mutex.Unlock()
+					return watch.baseline != nil
+				}, time.Minute, time.Millisecond)
+			} else {
+				watch.recordBaseline()
+			}
 			func() { // The host pauses, and the events of the threads fill the socket's buffer.
 				monitor.mutex.Lock()
 				defer monitor.mutex.Unlock()
@@ -176,7 +190,7 @@ input()`
 				require.NoError(t, unix.SetsockoptInt(monitor.descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, receiveBufferSize))
 			}()
 			hasCrashed := watch.HasCrashed(responseSize)
-			if name != "finished helper" {
+			if name != "helper during the loss" {
 				require.Equal(t, test.expectedCrash, hasCrashed)
 				return
 			}
@@ -184,7 +198,7 @@ input()`
 			if hasCrashed {
 				violation = errors.New("the response counts as truncated although no process has crashed")
 			}
-			knownbug.Expect(t, "lost process events reset a complete response", violation)
+			knownbug.Expect(t, "a helper whose exit event is lost resets a complete response", violation)
 		})
 	}
 }

@@ -23,8 +23,11 @@ type Watch struct {
 	offsetReads sync.WaitGroup
 
 	// Guarded by Tracker.mutex.
-	bodyTime       time.Time // zero before BeginBody
-	discoveryTimer *time.Timer
+	bodyTime                      time.Time // zero before BeginBody
+	discoveryTimer, baselineTimer *time.Timer
+	// baseline and baselineExitCount are zero until recordBaseline succeeds.
+	baseline          childFaults
+	baselineExitCount int
 	// crashOffset is at least the number of bytes that the app had written at the latest crash, or negative.
 	crashOffset int64
 }
@@ -46,6 +49,9 @@ func (w *Watch) BeginBody() {
 	w.bodyTime = time.Now()
 	if t.monitor == nil || len(t.processes) > 1 {
 		w.discoveryTimer = time.AfterFunc(0, w.findHolders)
+	}
+	if t.monitor != nil && t.exitCount > 0 {
+		w.baselineTimer = time.AfterFunc(baselineDelay, w.recordBaseline)
 	}
 }
 
@@ -93,8 +99,10 @@ func (w *Watch) stopRecording() (wasOpen bool) {
 	defer w.tracker.mutex.Unlock()
 	_, wasOpen = w.tracker.watches[w]
 	delete(w.tracker.watches, w)
-	if w.discoveryTimer != nil {
-		w.discoveryTimer.Stop()
+	for _, timer := range []*time.Timer{w.discoveryTimer, w.baselineTimer} {
+		if timer != nil {
+			timer.Stop()
+		}
 	}
 	return wasOpen
 }
