@@ -4,14 +4,17 @@ package process
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
+	"os/exec"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
@@ -101,6 +104,37 @@ func requestTimerResult(t *testing.T, app driver.Suspender, accept func() *net.T
 		require.NoError(t, err)
 	}
 	return <-results, peer
+}
+
+func TestBlockingClientFindsAClosedConnectionAsAfterAPause(t *testing.T) {
+	t.Parallel()
+	if !sandboxtest.EnterPrivateNetwork(t) {
+		return
+	}
+	const openConnection = "import socket; connection = socket.create_connection('" + remoteServerAddress + "'.split(':'))"
+	const useConnection = "print(connection.send(b'batch'), connection.recv(1))"
+	accept, d := acceptRemoteConnections(t), startDriver(t, Config{})
+
+	var expected strings.Builder
+	reference := exec.CommandContext(t.Context(), "python3", "-c", openConnection+"; input(); "+useConnection)
+	reference.Stdout = &expected
+	input, err := reference.StdinPipe()
+	require.NoError(t, err)
+	require.NoError(t, reference.Start())
+	peer := accept()
+	require.NoError(t, errors.Join(reference.Process.Signal(unix.SIGSTOP), peer.Close(), reference.Process.Signal(unix.SIGCONT)))
+	_, err = io.WriteString(input, "\n")
+	require.NoError(t, errors.Join(err, reference.Wait()))
+
+	spec := buildInterpreter(t, d, driver.StartBoot)
+	app := restoreSnapshot(t, d, spec)
+	require.Empty(t, callApp(t, app, "/", openConnection))
+	peer = accept()
+	suspended := suspendInterpreter(t, app)
+	require.NoError(t, peer.Close())
+	app, err = suspended.Resume(t.Context(), spec)
+	require.NoError(t, err)
+	require.Equal(t, strings.TrimSpace(expected.String()), callApp(t, app, "/", useConnection))
 }
 
 func TestMonotonicClocksDoNotDriftOverResumes(t *testing.T) {

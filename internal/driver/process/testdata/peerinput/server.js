@@ -1,5 +1,5 @@
 // Each request returns what the previous timer had seen of its connection, and then opens another and starts a timer.
-const [host, port] = process.env.PEER_ADDRESS.split(":");
+const [host, port] = String(process.env.PEER_ADDRESS).split(":");
 let result = "none";
 
 require("http").createServer((_, response) => {
