@@ -72,6 +72,7 @@ type host struct {
 	provisioner *provision.Provisioner
 	network     *peers.Network
 	suspensions *suspension.Manager
+	processID   uint64
 	usage       *usage.Meter
 	shell       *instances.Shell
 	agent       *agent.Agent
@@ -120,6 +121,7 @@ func (h *host) createComponents(ctx context.Context, dataKey *seal.Key) error {
 	var err error
 	h.agent, err = agent.New(agent.Config{
 		Node:           h.config.Config,
+		ProcessID:      h.processID,
 		Controllers:    h.controllers.GetControllerList(),
 		ClusterAddress: h.config.Advertise(h.clusterListener.Addr()),
 		ListenerID:     listenerid.Format(h.clusterListener.Addr()),

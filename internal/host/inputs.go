@@ -41,7 +41,7 @@ func (h *host) applyUpdate(update *clusterclient.Update) {
 
 func (h *host) receiveMessages(sender string, messages []escrow.Message) {
 	for _, message := range messages {
-		h.receiveSuspensionMessage(sender, message)
+		h.suspensions.Receive(sender, message)
 	}
 	// A contended mutex serves its waiters in turn. Without this one, an event
 	// loop would wait behind every peer for each lease that it takes or releases.

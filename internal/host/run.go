@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"sync/atomic"
@@ -54,6 +55,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer reactor.AdjustMaxProcs(-extraProcCount)
 	h := &host{
 		config:      config,
+		processID:   rand.Uint64(),
 		metrics:     prometheus.NewRegistry(),
 		controllers: clusterclient.NewForNode(config.Config),
 	}

@@ -14,6 +14,8 @@ const (
 	// handoverTimeout applies when no controller answers or no other host can take a home.
 	handoverTimeout   = 5 * time.Second
 	deregisterTimeout = 3 * time.Second
+	// finalMarksTimeout applies when another host does not acknowledge the run marks.
+	finalMarksTimeout = 2 * time.Second
 )
 
 // shutDown ends all instances and sessions. Every app gets SIGTERM and its shutdown timeout.
@@ -24,9 +26,15 @@ func (h *host) shutDown(ctx context.Context, isGraceful bool) {
 	}
 	h.forwarder.Close()
 	var suspendedStops sync.WaitGroup
-	suspendedStops.Go(h.suspensions.Close)
+	suspendedStops.Go(func() { h.suspensions.Drain(context.Background()) })
 	h.shell.Close()
 	suspendedStops.Wait()
+	if isGraceful {
+		ctx, cancel := context.WithTimeout(ctx, finalMarksTimeout)
+		defer cancel()
+		h.suspensions.ReportFinalMarks(ctx)
+	}
+	h.suspensions.Close()
 	h.logs.Flush()
 	h.telemetry.Flush()
 	if isGraceful {

@@ -85,7 +85,8 @@ func TestCheckerCatchesDefect(t *testing.T) {
 				{"internal/host/forwarder", "func (e *exchange) OnReset(", "if code == failure.HostLost { e.lease = nil }"},
 				{"internal/driver/process", "func (s *suspendedInstance) takeKey(", "return s.key, true"},
 				{"internal/driver/process", "func (f *imageFile) release(", "return"},
-				{"internal/host/suspension", "func (m *Manager) releaseEntry(", `if e.suspended != nil && strings.HasSuffix(e.ServiceKey, "session-0") { go m.stopInstance(e, nil); return }`},
+				{"internal/host/suspension", "func (a *app) resumeImage(", `if image := a.suspended; a.ServiceKey[max(0, len(a.ServiceKey)-9):] == "session-0" && spec.OnCreated != nil {
+					defer func(spec driver.RestoreSpec) { if twin, err := image.Resume(a.manager.ctx, spec); err == nil { twin.Stop(time.Second) } }(a.spec) }`},
 			},
 			func(_ *testing.T, cluster *testbed.Cluster) { repairFaults(cluster, cluster.Kill(cluster.Routers[0])) },
 			[]promise.Rule{promise.UnreleasedInstance, promise.UnreleasedLease, promise.UnreleasedResource, promise.RepeatedResume},
@@ -93,7 +94,7 @@ func TestCheckerCatchesDefect(t *testing.T) {
 		"over-admission-and-discarded-image": {
 			[]defect{
 				{"internal/host/core/gate", "func (g *Gate) Acquire(", "service.grant.Slots++; defer func() { service.grant.Slots-- }()"},
-				{"internal/host/suspension", "func (m *Manager) stopInstance(", "if e.running == nil { return }"},
+				{"internal/host/suspension", "func (a *app) resumeForStop(", "a.finishResume(driver.ErrCorruptSnapshot); return"},
 			},
 			func(*testing.T, *testbed.Cluster) { time.Sleep(loadPeriod) },
 			[]promise.Rule{promise.OverAdmission, promise.LostJob, promise.LostShutdown},

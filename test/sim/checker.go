@@ -36,6 +36,14 @@ const (
 	ExcessRestore Kind = "excess_restore"
 	// WrongResult: a request received two results, or a lease named an unusable instance.
 	WrongResult Kind = "wrong_result"
+	// StaleResume: a wake used an instance although another had run the service before the wake's request.
+	StaleResume Kind = "stale_resume"
+	// ImageReuse: the image of a suspended instance was resumed after it had run.
+	ImageReuse Kind = "image_reuse"
+	// MissingSignal: an instance that could have been resumed ended without exactly one SIGTERM.
+	MissingSignal Kind = "missing_signal"
+	// NeedlessBoot: a healthy cluster did not resume a sleeping service.
+	NeedlessBoot Kind = "needless_boot"
 	// NoProgress: the cluster did not recover after its faults had ended.
 	NoProgress Kind = "no_progress"
 )

@@ -25,6 +25,8 @@ type options struct {
 	coreCount int
 	// nodesPerMachine groups consecutive nodes under one machine name. They still fail independently.
 	nodesPerMachine int
+	// hasSuspension makes hosts suspend idle instances instead of stopping them.
+	hasSuspension bool
 	// trace, unless nil, receives a line for each notable event.
 	trace io.Writer
 }

@@ -8,6 +8,7 @@ import (
 	"cirrus.example/cirrus/internal/host/core"
 	"cirrus.example/cirrus/internal/host/core/escrow"
 	"cirrus.example/cirrus/internal/host/core/gate"
+	"cirrus.example/cirrus/internal/host/core/suspension"
 	"cirrus.example/cirrus/internal/membership"
 	"cirrus.example/cirrus/internal/membership/wire"
 )
@@ -37,6 +38,7 @@ type host struct {
 // hostProcess is the state that a crash loses.
 type hostProcess struct {
 	core        *core.Core
+	suspender   *suspender // nil without options.hasSuspension
 	output      core.Output
 	nextTick    time.Duration
 	incarnation int64
@@ -84,6 +86,9 @@ func (h *host) start() {
 	}
 	h.hostProcess = hostProcess{core: core, streams: map[gate.LeaseID]*stream{}, heldGenerations: map[uint32]int64{}}
 	h.startMembership(membership.RoleHost)
+	if h.cluster.hasSuspension {
+		h.suspender = newSuspender(h)
+	}
 	h.repeat(time.Second, func() {
 		monitorSessions(&h.sessions, hostEnd)
 		h.confirmReplicas()
@@ -94,6 +99,9 @@ func (h *host) start() {
 // crash ends the process, and with it the instances.
 func (h *host) crash() {
 	h.killInstances()
+	if h.suspender != nil {
+		h.suspender.boots = nil
+	}
 	h.processID = 0
 	h.cluster.checkHost(h)
 }
@@ -103,6 +111,7 @@ func (h *host) startShutdown() {
 	h.schedule(0, func() {
 		h.isStopping = true
 		h.lease.AdvancePhase(membership.Stopping)
+		h.suspender.update((*suspension.State).StartDrain)
 		h.core.StartDrain(h.readClock())
 		h.executeOutput()
 	})
@@ -115,7 +124,7 @@ func (h *host) continueShutdown() {
 	case h.lease.BuildRenewRequest().Phase == membership.Stopped:
 		h.crash()
 		h.start()
-	case totals.InstanceCount+totals.LeaseCount+totals.WaiterCount == 0:
+	case totals.InstanceCount+totals.LeaseCount+totals.WaiterCount == 0 && h.suspender.isReadyToExit():
 		h.lease.AdvancePhase(membership.Stopped)
 		h.renewLease()
 	}
@@ -123,6 +132,9 @@ func (h *host) continueShutdown() {
 
 func (h *host) applyStatus() {
 	status := h.lease.Status()
+	h.suspender.update(func(state *suspension.State, now time.Duration) {
+		state.SetAdmissionDeadline(status.AdmissionDeadline.Sub(clockOrigin), status.Incarnation != h.incarnation, now)
+	})
 	h.incarnation = status.Incarnation
 	h.core.SetIncarnation(status.Incarnation, h.readClock())
 	h.core.SetAdmissionDeadline(status.AdmissionDeadline.Sub(clockOrigin))
@@ -150,6 +162,7 @@ func (h *host) runSurvivalTimer(lease *membership.Lease) {
 func (h *host) applyView(previous *storeState) {
 	view := h.view
 	update := core.Update{Layout: view.layout}
+	var suspensionUpdate suspension.Update
 	for index := previous.layout.Count; index < view.layout.Count; index++ {
 		if generation, isHeld := h.heldGenerations[previous.layout.FindAncestor(index)]; isHeld {
 			h.heldGenerations[index] = generation
@@ -157,7 +170,8 @@ func (h *host) applyView(previous *storeState) {
 	}
 	for _, record := range view.nodes {
 		if record.Role == membership.RoleHost && record.Revision > previous.revision {
-			update.Hosts = append(update.Hosts, core.ConvertHost(wire.EncodeRecord(*record)))
+			encoded := wire.EncodeRecord(*record)
+			update.Hosts, suspensionUpdate.Nodes = append(update.Hosts, core.ConvertHost(encoded)), append(suspensionUpdate.Nodes, encoded)
 		}
 	}
 	for index := range view.shards {
@@ -165,10 +179,7 @@ func (h *host) applyView(previous *storeState) {
 		heldGeneration, isHeld := h.heldGenerations[shard.Index]
 		isInScope, wasInScope := shard.hasMember(h.name), index < len(previous.shards) && previous.shards[index].hasMember(h.name)
 		if (isInScope || wasInScope) && shard.revision > previous.revision {
-			update.Shards = append(update.Shards, escrow.Shard{
-				Index: shard.Index, Version: shard.revision, Epoch: shard.epoch,
-				Home: shard.Home, Standby: shard.Standby, Replicas: shard.Replicas, Holders: shard.Holders, Spreads: shard.spreads,
-			})
+			update.Shards = append(update.Shards, shard.convert())
 		}
 		if !isInScope {
 			if isHeld && heldGeneration <= view.revision {
@@ -180,12 +191,15 @@ func (h *host) applyView(previous *storeState) {
 		for _, record := range view.services {
 			if view.findShard(record.Key) == shard && (!wasInScope || record.Generation > previous.revision) {
 				update.Services = append(update.Services, core.ConvertService(record))
+				suspensionUpdate.ServiceKeys = append(suspensionUpdate.ServiceKeys, record.Key)
 				heldGeneration = max(heldGeneration, record.Generation)
 			}
 		}
 		h.heldGenerations[shard.Index] = heldGeneration
 	}
 	h.cluster.logf("%s loads revision %d", h.address, view.revision)
+	suspensionUpdate.Shards, suspensionUpdate.HasDroppedShards = update.Shards, len(update.DroppedShards) > 0
+	h.suspender.update(func(state *suspension.State, now time.Duration) { state.ApplyUpdate(suspensionUpdate, now) })
 	h.core.Apply(update, h.readClock())
 	h.executeOutput()
 }
@@ -222,6 +236,9 @@ func (h *host) executeOutput() {
 		for _, action := range h.output.Restores {
 			h.restoreInstance(action)
 		}
+		for _, id := range h.output.Continuations {
+			h.suspender.continueWake(h.findInstance(id))
+		}
 		for _, action := range h.output.Stops {
 			h.stopInstance(action)
 		}
@@ -252,7 +269,12 @@ func (h *host) executeOutput() {
 
 func (h *host) sendMessage(envelope escrow.Envelope) {
 	c := h.cluster
-	c.statistics[MessageCount]++
+	isForSuspension := suspension.IsOwnKind(envelope.Message.Kind)
+	if isForSuspension {
+		c.statistics[SuspensionMessageCount]++
+	} else {
+		c.statistics[MessageCount]++
+	}
 	target := c.findHost(h.view.findNode(envelope.To).ClusterAddress)
 	if target == nil {
 		return
@@ -263,6 +285,9 @@ func (h *host) sendMessage(envelope escrow.Envelope) {
 	deliver := func() {
 		if c.trace != nil {
 			c.logf("%s receives from %s: %+v", target.address, h.address, envelope.Message)
+		}
+		if isForSuspension {
+			target.suspender.receiveMessage(h.name, envelope.Message)
 		}
 		target.core.Receive(h.name, envelope.Message, target.readClock())
 		target.executeOutput()

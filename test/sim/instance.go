@@ -19,6 +19,9 @@ type instance struct {
 	isStopped bool
 	// streams holds the requests that are open in the app.
 	streams []*stream
+	// wake and boot are nil without options.hasSuspension. boot is set while the instance owns an app.
+	wake *wake
+	boot *boot
 }
 
 func (h *host) findInstance(id gate.InstanceID) *instance {
@@ -43,6 +46,15 @@ func (h *host) restoreInstance(action gate.InstanceAction) {
 	restored := &instance{InstanceAction: action, cpuGroup: cpuGroup{weight: 1, isSingleThreaded: app.isSingleThreaded}}
 	h.instances = append(h.instances, restored)
 	c.checkInstanceCount(h, restored)
+	if h.suspender != nil {
+		h.suspender.requestStart(c.findService(action.Service), restored)
+	} else {
+		h.restoreProcess(restored)
+	}
+}
+
+func (h *host) restoreProcess(restored *instance) {
+	c := h.cluster
 	delay, code := h.downloadDelay+c.drawDuration(20*time.Millisecond), failure.None
 	switch {
 	case h.isFull:
@@ -53,24 +65,26 @@ func (h *host) restoreInstance(action gate.InstanceAction) {
 	default:
 		delay = c.drawDuration(40 * time.Second)
 	}
-	finishRestore := func() {
-		// Nothing starts in a PID namespace whose init the survival timer has killed.
-		if restored.isStopped || !h.hasSurvivalTimer {
-			code = failure.RestoreFailed
-		}
-		restored.isRestored, restored.isAlive = code == failure.None, code == failure.None
-		if !restored.isRestored {
-			removeElement(&h.instances, restored)
-		}
-		h.core.FinishRestore(action.Instance, code, h.readClock())
-		h.executeOutput()
-	}
 	processID := h.processID
-	h.cpu.runJob(&restored.cpuGroup, app.restoreCPUTime, func() {
+	h.cpu.runJob(&restored.cpuGroup, c.findService(restored.Service).app.restoreCPUTime, func() {
 		if h.processID == processID {
-			h.schedule(delay, finishRestore)
+			h.schedule(delay, func() { h.finishRestore(restored, code) })
 		}
 	})
+}
+
+func (h *host) finishRestore(restored *instance, code failure.Code) {
+	// Nothing starts in a PID namespace whose init the survival timer has killed.
+	if restored.isStopped || !h.hasSurvivalTimer || restored.boot != nil && !restored.boot.hasProcess {
+		code = failure.RestoreFailed
+	}
+	restored.isRestored, restored.isAlive = code == failure.None, code == failure.None
+	if !restored.isRestored {
+		removeElement(&h.instances, restored)
+		h.suspender.releaseInstance(restored, false)
+	}
+	h.core.FinishRestore(restored.Instance, code, h.readClock())
+	h.executeOutput()
 }
 
 func (h *host) sampleInstance(request gate.SampleRequest) {
@@ -96,6 +110,11 @@ func (h *host) stopInstance(action gate.InstanceAction) {
 		return
 	}
 	stopped.isStopped = true
+	if stopped.isAlive {
+		h.suspender.releaseInstance(stopped, !action.IsPreempted && !action.IsBroken)
+	} else if stopped.wake != nil && !stopped.isRestored {
+		h.suspender.cancelStart(stopped)
+	}
 	h.killInstance(stopped)
 }
 
@@ -105,6 +124,7 @@ func (h *host) killInstance(killed *instance) {
 		return
 	}
 	killed.isAlive = false
+	h.suspender.releaseInstance(killed, false)
 	h.cpu.killJobs(&killed.cpuGroup)
 	for len(killed.streams) > 0 {
 		stream := killed.streams[0]
@@ -121,5 +141,10 @@ func (h *host) killInstance(killed *instance) {
 func (h *host) killInstances() {
 	for _, instance := range h.instances {
 		h.killInstance(instance)
+	}
+	if h.suspender != nil {
+		for _, killed := range h.suspender.boots {
+			killed.endProcess()
+		}
 	}
 }

@@ -25,6 +25,8 @@ type mutation struct {
 	script string
 }
 
+const suspensionSchedules = "TestRandomSchedulesWithSuspension"
+
 var mutations = []mutation{
 	{
 		name: "gate admits one request above its grant", expected: OverAdmission, file: "host/core/gate/admission.go",
@@ -128,6 +130,58 @@ var mutations = []mutation{
 		name: "fencing ignores clock drift", expected: FencingBreach, file: "membership/timing.go",
 		original: "return duration + duration/8", replacement: "return duration", script: "TestFencingToleratesClockDrift",
 	},
+	{
+		name: "home resumes without an answer", expected: StaleResume, file: "host/core/suspension/proof.go", script: suspensionSchedules,
+		original: "return required.confirmedQueryID != query.id", replacement: "return required.confirmedQueryID != query.id && query.sentCount < 2",
+	},
+	{
+		name: "home ignores the mark in an answer", expected: StaleResume, file: "host/core/suspension/proof.go", script: suspensionSchedules,
+		original: "case answer.RunMark > required.baseline:", replacement: "case false:",
+	},
+	{
+		name: "running instance has no mark", expected: StaleResume, file: "host/core/suspension/run_marks.go", script: suspensionSchedules,
+		original: "row != nil && len(row.instances) > 0", replacement: "row != nil && false",
+	},
+	{
+		name: "crashed host counts as one that ran nothing", expected: StaleResume, file: "host/core/suspension/proof.go",
+		original: "case required.processID != host.finalProcessID:", replacement: "case false:", script: "TestHomeMissesNoRunOfAHostThatHasExited",
+	},
+	{
+		name: "home ignores the final marks", expected: StaleResume, file: "host/core/suspension/proof.go",
+		original: "case host.finalMarks[row.key] > required.baseline:", replacement: "case false:", script: "TestHomeMissesNoRunOfAHostThatHasExited",
+	},
+	{
+		name: "home accepts the answer of a later process", expected: StaleResume, file: "host/core/suspension/proof.go",
+		original: " || answer.ProcessID != required.processID", replacement: "", script: "TestHomeMissesNoRunOfAHostThatHasExited",
+	},
+	{
+		name: "home accepts the answer to an earlier query", expected: StaleResume, file: "host/core/suspension/proof.go",
+		original: " || answer.StartSequence != query.id", replacement: "", script: "TestHomeAcceptsNoAnswerToAnEarlierQuery",
+	},
+	{
+		name: "home ignores a later ballot", expected: StaleResume, file: "host/core/suspension/proof.go",
+		original: "case answer.Ballot.IsAfter(p.promise.Ballot):", replacement: "case false:", script: "TestHomeWithAStalledFeedMissesNoRunUnderALaterHome",
+	},
+	{
+		name: "instance is saved beside the shutdown of another", expected: StaleResume, file: "host/core/suspension/instance.go", script: suspensionSchedules,
+		original: "case len(row.instances) == 1:", replacement: "case true:",
+	},
+	{
+		name: "wake leaves the resumed instance to the next one", expected: ImageReuse, file: "host/core/suspension/start.go", script: suspensionSchedules,
+		original: "retained.state, retained.waker = resuming, s", replacement: "retained.waker = s; defer func() { row.retained = retained }()",
+	},
+	{
+		name: "stop deletes the image without a resume", expected: MissingSignal, file: "host/core/suspension/instance.go", script: suspensionSchedules,
+		original: "row.state.stops.enqueue(i, now)", replacement: "i.discard(cause)",
+	},
+	{
+		name: "drain keeps suspended instances", expected: MissingSignal, file: "host/core/suspension/instance.go", script: suspensionSchedules,
+		original: "case state.isDraining:", replacement: "case false:",
+	},
+	{
+		name: "home learns no run clock", expected: NeedlessBoot, file: "host/core/suspension/peers.go", script: suspensionSchedules,
+		original: "p.runClock = max(p.runClock, message.RunClock)", replacement: "",
+	},
 }
 
 func writeOverlay(t *testing.T, mutation mutation) (overlayPath string) {
@@ -154,7 +208,7 @@ func TestChecksCatchMutations(t *testing.T) {
 			t.Parallel()
 			selection := []string{"-run", "^TestRandomSchedules$"}
 			if *isRandomOnly {
-				selection = append(selection, "-schedules", "20000")
+				selection = []string{"-run", "^TestRandomSchedules", "-schedules", "20000"}
 			} else if mutation.script != "" {
 				selection[1] = "^" + mutation.script + "$"
 			}

@@ -144,4 +144,7 @@ func (c *cluster) checkRecovery() {
 	c.checkFullCap()
 	c.waitUntilIdle()
 	c.checkStandingGrants()
+	if c.hasSuspension {
+		c.checkResumes()
+	}
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,12 +29,15 @@ const (
 	HolderUpdateCount
 	MessageCount
 	TickCount
+	// The following counters are zero without suspension.
+	ResumeCount
+	SuspensionMessageCount
 	counterCount
 )
 
 var counterNames = [counterCount]string{
 	"events", "simulated_seconds", "requests", "successes", "spread_leases", "restores", "deploys", "faults",
-	"fences", "home_moves", "split_moves", "holder_updates", "escrow_messages", "core_ticks",
+	"fences", "home_moves", "split_moves", "holder_updates", "escrow_messages", "core_ticks", "resumes", "suspension_messages",
 }
 
 // Statistics holds the counters of one or more runs.
@@ -56,12 +60,12 @@ func (s Statistics) String() string {
 
 // RunSchedule runs the random schedule of seed and returns its first violation,
 // or nil. One schedule in five has no faults, and no refusal below the cap is allowed in it.
-func RunSchedule(seed uint64, trace io.Writer) (Statistics, *Violation) {
+func RunSchedule(seed uint64, hasSuspension bool, trace io.Writer) (Statistics, *Violation) {
 	// The thresholds are low enough for a few dozen requests to spread a service.
 	escrow := escrow.NewDefaultConfig()
 	escrow.InstancesPerHost, escrow.ShrinkDelay = 2, time.Second
 	c := newCluster(options{
-		seed: seed, escrow: escrow, trace: trace,
+		seed: seed, escrow: escrow, hasSuspension: hasSuspension, trace: trace,
 		hostCount: []int{1, 2, 3, 3, 4, 5, 6}[seed%7], routerCount: 1 + int(seed%3),
 		controllerCount: 1 + int(seed/2%2), shardCount: 1 + uint32(seed/4%4),
 	})
@@ -80,6 +84,15 @@ func RunSchedule(seed uint64, trace io.Writer) (Statistics, *Violation) {
 		c.degradeNetwork()
 	}
 
+	startLoad := (*cluster).startBurst
+	if hasSuspension {
+		changes = append(slices.Clone(changes), (*cluster).buildRandomService, (*cluster).sendRandomPeerEvent)
+		if !c.isFaultFree {
+			changes = append(changes, (*cluster).restartRandomHost, (*cluster).restartRandomHost)
+		}
+		startLoad = func(c *cluster) { drawElement(c, c.startBurst, c.startWakes, c.startWakes)() }
+	}
+
 	// Changes and bursts come in clusters, so that they overlap at the scale of single messages too.
 	c.faultsEndAt = c.now + duration
 	scheduleNear := func(offset, window time.Duration, run func(*cluster)) {
@@ -93,7 +106,7 @@ func RunSchedule(seed uint64, trace io.Writer) (Statistics, *Violation) {
 			scheduleNear(offset, window, drawElement(c, changes...))
 		}
 		for range 1 + c.random.IntN(2) {
-			scheduleNear(offset, window, (*cluster).startBurst)
+			scheduleNear(offset, window, startLoad)
 		}
 	}
 	c.runFor(duration)

@@ -21,7 +21,11 @@ var (
 	isTraced      = flag.Bool("trace-events", false, "print the events of each schedule")
 )
 
-func TestRandomSchedules(t *testing.T) {
+func TestRandomSchedules(t *testing.T) { runRandomSchedules(t, false) }
+
+func TestRandomSchedulesWithSuspension(t *testing.T) { runRandomSchedules(t, true) }
+
+func runRandomSchedules(t *testing.T, hasSuspension bool) {
 	// The live heap is a few megabytes, so the default setting would collect constantly.
 	defer debug.SetGCPercent(debug.SetGCPercent(2000))
 	var trace io.Writer
@@ -42,7 +46,7 @@ func TestRandomSchedules(t *testing.T) {
 				if index >= *scheduleCount {
 					return
 				}
-				statistics, violation := RunSchedule(*firstSeed+index, trace)
+				statistics, violation := RunSchedule(*firstSeed+index, hasSuspension, trace)
 				mutex.Lock()
 				total.Add(statistics)
 				if violation != nil {
@@ -58,17 +62,20 @@ func TestRandomSchedules(t *testing.T) {
 	t.Log(total)
 	if *scheduleCount >= 1000 && !t.Failed() {
 		for counter, count := range total {
-			require.Positive(t, count, "the schedules never exercised %s", counterNames[counter])
+			if hasSuspension || Counter(counter) < ResumeCount {
+				require.Positive(t, count, "the schedules never exercised %s", counterNames[counter])
+			}
 		}
 	}
 }
 
 func TestSeedReproducesRun(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(80) {
+		seed, hasSuspension := seed%40, seed >= 40
 		var first, second strings.Builder
-		traced, _ := RunSchedule(seed, &first)
-		_, _ = RunSchedule(seed, &second)
-		untraced, _ := RunSchedule(seed, nil)
+		traced, _ := RunSchedule(seed, hasSuspension, &first)
+		_, _ = RunSchedule(seed, hasSuspension, &second)
+		untraced, _ := RunSchedule(seed, hasSuspension, nil)
 		require.True(t, first.String() == second.String(), "seed %d gave two different traces", seed)
 		require.Equal(t, traced, untraced)
 	}

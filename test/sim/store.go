@@ -77,6 +77,12 @@ func (s *storeState) findNode(name string) *membership.Record {
 	return unregisteredNode
 }
 
+func (s *shardRecord) convert() escrow.Shard {
+	return escrow.Shard{
+		Index: s.Index, Version: s.revision, Epoch: s.epoch, Home: s.Home, Standby: s.Standby, Replicas: s.Replicas, Holders: s.Holders, Spreads: s.spreads,
+	}
+}
+
 func (s *storeState) findShard(key string) *shardRecord {
 	return &s.shards[s.layout.FindShard(key)]
 }

@@ -78,6 +78,9 @@ func (h *host) deliverRequest(s *stream) {
 	h.openCounts[s.request.service.index]++
 	s.request.deliveryCount++
 	h.cluster.checkDelivery(s)
+	if s.instance.boot != nil {
+		s.instance.boot.recordRun(true)
+	}
 	s.runHandler()
 	h.schedule(0, func() {
 		h.core.MarkDelivered(s.lease, h.readClock())

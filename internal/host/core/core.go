@@ -239,6 +239,9 @@ func (c *Core) TakeOutput(output *Output, now time.Duration) {
 // IsReady reports whether the host has loaded its records and may admit.
 func (c *Core) IsReady(now time.Duration) bool { return c.gate.CanAdmit(now) }
 
+// FindPromise is escrow.Escrow.FindPromise.
+func (c *Core) FindPromise(key string) escrow.Promise { return c.escrow.FindPromise(key) }
+
 // CountHomes returns the number of shards whose home is this host.
 func (c *Core) CountHomes() int { return c.escrow.CountHomes() }
 

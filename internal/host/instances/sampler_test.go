@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/host/core/escrow"
 	"cirrus.example/cirrus/internal/host/core/gate"
 	"cirrus.example/cirrus/internal/host/fakedriver"
 	"cirrus.example/cirrus/internal/host/forwarder"
@@ -42,7 +43,7 @@ func TestStartsThatWaitForPredecessorsDelayNoOtherWake(t *testing.T) {
 		for index := range 2 * shell.config.Core.Gate.MaxParallelRestores {
 			key := strconv.Itoa(index)
 			deployService(shell, key, time.Hour)
-			shell.config.Suspensions.RecordRemoteStop("other", key, time.Minute)
+			shell.config.Suspensions.Receive("other", escrow.Message{Kind: escrow.KindQueuedStop, StartingService: key, StartDelay: time.Minute})
 			waiters[key] = make(channelWaiter, 10)
 			shell.Acquire(forwarder.Request{Acquire: session.Acquire{Service: key}, Owner: testOwner}, waiters[key])
 		}
@@ -53,7 +54,7 @@ func TestStartsThatWaitForPredecessorsDelayNoOtherWake(t *testing.T) {
 		require.NotNil(t, decision.Endpoint)
 		require.Less(t, time.Since(startTime), shell.config.Core.Gate.SlowRestoreTimeout)
 		for key, waiter := range waiters {
-			shell.config.Suspensions.RecordRemoteStop("other", key, 0)
+			shell.config.Suspensions.Receive("other", escrow.Message{Kind: escrow.KindQueuedStop, StartingService: key})
 			for decision = <-waiter; decision.Endpoint == nil; decision = <-waiter {
 				require.Equal(t, failure.None, decision.Rejection.Code)
 			}

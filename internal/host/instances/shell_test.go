@@ -22,6 +22,7 @@ import (
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/host/catalog"
 	"cirrus.example/cirrus/internal/host/core"
+	"cirrus.example/cirrus/internal/host/core/escrow"
 	"cirrus.example/cirrus/internal/host/dircache"
 	"cirrus.example/cirrus/internal/host/fakedriver"
 	"cirrus.example/cirrus/internal/host/forwarder"
@@ -64,7 +65,8 @@ func newTestShell(t testing.TB, fake *fakedriver.Driver) *Shell {
 	require.NoError(t, errors.Join(storeError, artifactsError, logsError, recorderError))
 	records, start := catalog.New("host"), time.Now()
 	suspensions := suspension.New(suspension.Config{
-		HostName: "host", Driver: fake, Catalog: records, ReadClock: func() time.Duration { return 0 }, SendStartNotice: func(string, string, uint64) {},
+		HostName: "host", Driver: fake, Catalog: records, ReadClock: func() time.Duration { return time.Since(start) },
+		FindPromise: func(string) escrow.Promise { return escrow.Promise{} }, SendMessage: func(escrow.Envelope) {},
 	})
 	shell, err := New(Config{
 		Core: core.NewDefaultConfig("host"), Driver: fake, Catalog: records, Logs: logStore, Usage: usage.NewMeter(nil),

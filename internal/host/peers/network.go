@@ -86,16 +86,6 @@ func (n *Network) Send(envelope escrow.Envelope) {
 	}
 }
 
-// keepConnection sends an empty batch, unless messages are being sent. It does not block.
-func (n *Network) keepConnection(hostName string) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if _, isSending := n.queues[hostName]; !isSending {
-		n.queues[hostName] = []escrow.Message{}
-		go n.sendQueued(hostName)
-	}
-}
-
 // sendQueued batches the messages that arrive during each dial or write.
 func (n *Network) sendQueued(hostName string) {
 	for messages := n.takeQueue(hostName); messages != nil; messages = n.takeQueue(hostName) {

@@ -92,19 +92,6 @@ func TestReplyUsesTheConnectionOfTheSender(t *testing.T) {
 	}
 }
 
-func TestReachableHostCanSendWithoutConnecting(t *testing.T) {
-	issueIdentity := pkitest.NewIssuer(t)
-	replica := newTestHost(t.Context(), issueIdentity(pki.RoleHost, "replica"), "")
-	address, _ := replica.startServer(t, "127.0.0.1:0")
-	homeHost := newTestHost(t.Context(), issueIdentity(pki.RoleHost, "home"), address)
-	require.True(t, homeHost.IsReachable(t.Context(), "replica"))
-	require.Eventually(t, func() bool {
-		replica.sendShard("home", 1)
-		return len(homeHost.deliveries) > 0
-	}, time.Minute, time.Millisecond)
-	require.Empty(t, replica.deliveries)
-}
-
 func TestSenderReconnectsToARestartedHost(t *testing.T) {
 	issueIdentity := pkitest.NewIssuer(t)
 	ctx, stopReceiver := context.WithCancel(t.Context())

@@ -14,18 +14,6 @@ import (
 // reachabilityTimeout bounds a check of reachability, and is the least time between two checks of one host.
 const reachabilityTimeout = 150 * time.Millisecond
 
-// IsReachable reports whether the host's kernel accepts a TCP connection before ctx ends,
-// which it does even while the host process gets no CPU. It then keeps an escrow
-// connection open, so that the host can send messages even if it cannot connect to this one.
-func (n *Network) IsReachable(ctx context.Context, hostName string) bool {
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", n.config.FindAddress(hostName))
-	if err == nil {
-		connection.Close()
-		n.keepConnection(hostName)
-	}
-	return err == nil
-}
-
 // checkReachability delivers escrow.KindUnreachable if a connection fails, or its SYN has no answer after
 // reachabilityTimeout. The socket's state decides that, because a dial also times out while this process gets no CPU.
 func (n *Network) checkReachability(hostName string) {

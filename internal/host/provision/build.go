@@ -37,7 +37,11 @@ func (p *Provisioner) buildSnapshot(request Request) (err error) {
 	}
 	defer p.buildSlots.Release()
 	if p.config.BeginBoot != nil {
-		defer p.config.BeginBoot(request.ServiceKey)()
+		endBoot, err := p.config.BeginBoot(request.ServiceKey)
+		if err != nil {
+			return err
+		}
+		defer endBoot()
 	}
 
 	if settings, exists := p.config.Catalog.FindRevision(request.ServiceKey, request.Revision); exists {

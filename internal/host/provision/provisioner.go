@@ -63,7 +63,7 @@ type Config struct {
 	// FindNode returns the record of a node, or nil.
 	FindNode func(name string) *clusterv1.NodeRecord
 	// BeginBoot, if set, is suspension.Manager.BeginBoot.
-	BeginBoot func(serviceKey string) (endBoot func())
+	BeginBoot func(serviceKey string) (endBoot func(), err error)
 	// GarbageDelay is how long files that no record refers to are kept after a
 	// deploy asked for them. It covers the time until that deploy commits.
 	GarbageDelay time.Duration

@@ -13,9 +13,8 @@ import (
 
 func TestSleepHazard(t *testing.T) {
 	runTest(t, "stops the instance and ends the revision's suspensions", func(f *fixture) {
-		instance := f.startInstance()
-		require.True(f, endIdleInstance(instance))
-		f.handleSleepHazard(instance.entry, errors.New("the app replays ticks"))
+		require.True(f, endIdleInstance(f.startInstance()))
+		f.app.getSuspendSpec().OnSleepHazard(errors.New("the app replays ticks"))
 		synctest.Wait()
 		time.Sleep(maxSleep)
 		require.False(f, endIdleInstance(f.startInstance()))
@@ -24,9 +23,8 @@ func TestSleepHazard(t *testing.T) {
 		require.Equal(f, []bool{true}, f.app.sleepOmissions)
 	})
 	runTest(t, "without a result stops only this instance", func(f *fixture) {
-		instance := f.startInstance()
-		require.True(f, endIdleInstance(instance))
-		f.handleSleepHazard(instance.entry, driver.ErrInconclusiveTrial)
+		require.True(f, endIdleInstance(f.startInstance()))
+		f.app.getSuspendSpec().OnSleepHazard(driver.ErrInconclusiveTrial)
 		synctest.Wait()
 		require.True(f, endIdleInstance(f.startInstance()))
 		f.requireCalls("start", "suspend", "resume", "deliver", "stop within 1s", "start", "suspend")

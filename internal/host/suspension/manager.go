@@ -1,27 +1,25 @@
-// Package suspension decides when a host suspends an idle instance, and keeps the
-// table of suspended instances until each is resumed or stopped.
-//
-// Only a service's home suspends, and only its last instance. Whoever removes an
-// entry from the table owns it, so an entry is used once. The table is a cache:
-// without an entry, a wake clones or boots.
+// Package suspension is the I/O shell around the state machine of package core/suspension. It serializes the calls to
+// that under one mutex, keeps its one timer, and executes its actions with the driver. Nothing under the mutex waits for I/O.
 package suspension
 
 import (
 	"context"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sync/singleflight"
 
-	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	hostv1 "cirrus.example/cirrus/api/host/v1"
+	clusterclient "cirrus.example/cirrus/internal/cluster/client"
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/host/catalog"
+	"cirrus.example/cirrus/internal/host/core"
+	"cirrus.example/cirrus/internal/host/core/escrow"
+	"cirrus.example/cirrus/internal/host/core/suspension"
+	"cirrus.example/cirrus/internal/host/core/timerheap"
 	"cirrus.example/cirrus/internal/host/logs"
 	"cirrus.example/cirrus/internal/model/naming"
 	"cirrus.example/cirrus/internal/util/quota"
@@ -30,25 +28,17 @@ import (
 // Config holds the dependencies of a Manager.
 type Config struct {
 	HostName string
-	Driver   driver.Driver
-	Catalog  *catalog.Catalog
-	Logs     *logs.Store
+	// ProcessID is that of the host's node record.
+	ProcessID uint64
+	Driver    driver.Driver
+	Catalog   *catalog.Catalog
+	Logs      *logs.Store
 	// ReadClock returns the time on the clock of SetAdmissionDeadline.
 	ReadClock func() time.Duration
-	// SendStartNotice makes one attempt to call RecordRemoteStart on the host hostName, and then,
-	// unless sequence is zero, RecordAcknowledgement on this one. It must not block.
-	SendStartNotice func(hostName, serviceKey string, sequence uint64)
-	// SendStopReport makes one attempt to call RecordRemoteStop on the host hostName. It must not block.
-	SendStopReport func(hostName, serviceKey string, startDelay time.Duration)
-	// SendShutdownReport makes one attempt to call RecordRemoteShutdown on the host hostName. It must not block.
-	SendShutdownReport func(hostName, serviceKey string, isRunning bool)
-	// SendStartQuery makes one attempt to call MayHaveRun on the host hostName, and then RecordStartAnswer on this one. It must not block.
-	SendStartQuery func(hostName, serviceKey string, queryID uint64)
-	// AnswersStartQueries is false for a host that has shut down, has been removed or reports another version. It must not block.
-	AnswersStartQueries func(hostName string) bool
-	// IsHostReachable reports whether the host accepts a connection before ctx ends.
-	IsHostReachable func(ctx context.Context, hostName string) bool
-	GetHostState    func(hostName string) clusterv1.NodeState
+	// FindPromise is core.Core.FindPromise. It is not called by MarkIdle or MarkUnhealthy, nor under the manager's mutex.
+	FindPromise func(serviceKey string) escrow.Promise
+	// SendMessage runs under the mutex and must not block.
+	SendMessage func(escrow.Envelope)
 	// ReadDiskSpace describes the file system of the driver's images.
 	ReadDiskSpace func() (usedBytes, freeBytes int64, err error)
 	// DiskBytes and Connections are the budgets that the projects share.
@@ -59,86 +49,36 @@ type Config struct {
 // Manager is safe for concurrent use.
 type Manager struct {
 	config Config
-	// ctx ends at Close, and kills the instances that are being stopped.
-	ctx                  context.Context
-	cancel               context.CancelFunc
-	saveSlots, stopSlots *semaphore.Weighted
-	homeProbes           singleflight.Group
-	events               *prometheus.CounterVec
-	writtenBytes         prometheus.Counter
-	// retrySignal ends the delay of one stop that waits for memory.
-	retrySignal chan struct{}
-	// isDrainedWithoutSuccessor follows hosts. Unlike isDraining, it can become false again.
-	isDrainedWithoutSuccessor atomic.Bool
+	// ctx ends at Close.
+	ctx                      context.Context
+	cancel                   context.CancelFunc
+	saveSlots, deliverySlots *semaphore.Weighted
+	events                   *prometheus.CounterVec
+	writtenBytes             prometheus.Counter
 
-	mutex             sync.Mutex
-	services          map[string]*service              // has no row for which isEmpty is true
-	probedHosts       map[string]bool                  // those for which probeHost runs
-	noticeSequence    uint64                           // that of the latest notice to a home
-	startQueries      map[uint64]*startQuery           // by ID
-	unresponsiveHosts map[string]uint64                // by name, the ID of the query that repeatUnansweredQuery sends
-	hosts             map[string]*clusterv1.NodeRecord // the active ones, by name
-	isDraining        bool
-	admissionDeadline time.Duration
-	admissionTimer    *time.Timer
+	mutex sync.Mutex
+	// changed is signaled after each call to state.
+	changed  sync.Cond
+	state    *suspension.State
+	timer    *time.Timer
+	nextTick time.Duration // when timer is due
+	starts   map[suspension.ID]*pendingStart
+	apps     map[suspension.ID]*app
 }
-
-type service struct {
-	entry *entry
-	// connectedBuilds has the entries that suspendBuildProcess is saving.
-	connectedBuilds []*entry
-	// hasRunDuringBoot means that an instance, on any host, may have changed data that a boot in bootCount has loaded.
-	hasRunDuringBoot bool
-	// remoteStartCount counts the calls of RecordRemoteStart.
-	remoteStartCount int
-	// admittingHosts has the other hosts that could have run the service since its instance here started or resumed.
-	admittingHosts []string
-	// idleProcess is the service's last instance from MarkIdle or MarkUnhealthy until it has exited or is taken over.
-	idleProcess driver.Suspender
-	// stopping has the entries whose processes or connections have not ended yet.
-	stopping         []*entry
-	runningCount     int             // calls of Track without their Instance.End
-	exitingCount     int             // processes that have left runningCount, and have neither exited nor been taken over
-	slowExitCount    int             // calls of notifyUntilExit that send notices
-	bootCount        int             // calls of BeginBoot without their end
-	notices          *noticeState    // set while repeatNotices runs
-	lastNoticeTime   time.Time       // that of the latest notice to the home
-	notifiedHomeName string          // the receiver of that notice
-	remoteStops      remoteStopTable // see RecordRemoteStop
-	remoteShutdowns  remoteStopTable // see RecordRemoteShutdown
-	refusal          refusal
-}
-
-// refusal is why the last instance of a revision was not resumed.
-type refusal struct {
-	revision naming.Revision
-	reason   string
-	// blockedUntil keeps the revision's instances from being suspended.
-	blockedUntil time.Time
-}
-
-func (s *service) isEmpty() bool {
-	return s.entry == nil && s.idleProcess == nil && s.notices == nil && len(s.stopping)+len(s.remoteStops)+len(s.remoteShutdowns)+len(s.connectedBuilds)+s.runningCount+s.exitingCount+s.slowExitCount+s.bootCount == 0 && s.refusal.reason == ""
-}
-
-func (s *service) isRunning() bool { return s.runningCount+s.bootCount > 0 }
-
-func (s *service) isExiting() bool { return s.exitingCount+len(s.stopping) > 0 }
-
-func (s *service) needsNotices() bool { return s.isRunning() || s.slowExitCount > 0 }
 
 // New returns a manager that suspends nothing until it has an admission deadline.
 func New(config Config) *Manager {
-	factory := promauto.With(config.Metrics)
+	factory, maxParallelStops := promauto.With(config.Metrics), max(8, 2*runtime.NumCPU())
 	m := &Manager{
-		config:       config,
-		services:     map[string]*service{},
-		startQueries: map[uint64]*startQuery{},
-		probedHosts:  map[string]bool{},
-		hosts:        map[string]*clusterv1.NodeRecord{},
-		retrySignal:  make(chan struct{}, 1),
-		saveSlots:    semaphore.NewWeighted(int64(max(2, runtime.NumCPU()/2))),
-		stopSlots:    semaphore.NewWeighted(int64(max(8, 2*runtime.NumCPU()))),
+		config: config,
+		state: suspension.New(suspension.Config{
+			Name: config.HostName, ProcessID: config.ProcessID, Records: catalogRecords{config.Catalog}, MaxParallelStops: maxParallelStops,
+		}),
+		nextTick:      timerheap.Never,
+		starts:        map[suspension.ID]*pendingStart{},
+		apps:          map[suspension.ID]*app{},
+		saveSlots:     semaphore.NewWeighted(int64(max(2, runtime.NumCPU()/2))),
+		deliverySlots: semaphore.NewWeighted(int64(maxParallelStops)),
 		events: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "cirrus_host_suspension_events_total",
 			Help: "Idle instances that were suspended, aborted or refused, and suspended ones that were resumed, stopped or lost.",
@@ -148,54 +88,118 @@ func New(config Config) *Manager {
 			Help: "Size of the images of suspended instances.",
 		}),
 	}
-	m.unresponsiveHosts = map[string]uint64{}
+	m.changed.L = &m.mutex
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.admissionTimer = time.AfterFunc(time.Hour, func() {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		m.stopAllIfFencedLocked()
+	m.timer = time.AfterFunc(timerheap.Never, func() {
+		m.updateState(func(now time.Duration) {
+			m.nextTick = timerheap.Never
+			m.state.Tick(now)
+		})
 	})
 	return m
 }
 
 func (m *Manager) countEvent(event string) { m.events.WithLabelValues(event).Inc() }
 
-// updateService calls update under the mutex.
-func (m *Manager) updateService(key string, update func(*service)) {
+// updateState calls update under the mutex, and then executes the state's actions.
+func (m *Manager) updateState(update func(now time.Duration)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	row := m.services[key]
-	if row == nil {
-		row = &service{}
-		m.services[key] = row
+	now := m.config.ReadClock()
+	update(now)
+	output := m.state.TakeOutput(now)
+	for _, envelope := range output.Messages {
+		m.config.SendMessage(envelope)
 	}
-	update(row)
-	if row.isEmpty() {
-		delete(m.services, key)
+	for _, action := range output.Actions {
+		if action.Start != 0 {
+			m.starts[action.Start].addActionLocked(action)
+		} else {
+			m.apps[action.Instance].executeLocked(action)
+		}
 	}
+	if output.NextTick < m.nextTick && m.ctx.Err() == nil {
+		m.nextTick = output.NextTick
+		m.timer.Reset(output.NextTick - now)
+	}
+	m.changed.Broadcast()
+}
+
+// waitUntil returns when ctx ends, or when isDone, which runs under the mutex, is true.
+func (m *Manager) waitUntil(ctx context.Context, isDone func() bool) {
+	defer context.AfterFunc(ctx, func() { m.updateState(func(time.Duration) {}) })()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for ctx.Err() == nil && !isDone() {
+		m.changed.Wait()
+	}
+}
+
+// ApplyUpdate follows catalog.Catalog.Apply, and precedes core.Core.Apply.
+func (m *Manager) ApplyUpdate(update *clusterclient.Update) {
+	converted := suspension.Update{Nodes: update.Nodes, HasDroppedShards: len(update.DroppedShards) > 0}
+	for _, record := range update.Shards {
+		converted.Shards = append(converted.Shards, core.ConvertShard(record))
+	}
+	for _, record := range update.Services {
+		converted.ServiceKeys = append(converted.ServiceKeys, record.Key)
+	}
+	m.updateState(func(now time.Duration) { m.state.ApplyUpdate(converted, now) })
+}
+
+// SetAdmissionDeadline is suspension.State.SetAdmissionDeadline.
+func (m *Manager) SetAdmissionDeadline(deadline time.Duration, isNewIncarnation bool) {
+	m.updateState(func(now time.Duration) { m.state.SetAdmissionDeadline(deadline, isNewIncarnation, now) })
+}
+
+// Receive handles a message from the authenticated host sender, and ignores the kinds of the escrow.
+func (m *Manager) Receive(sender string, message escrow.Message) {
+	if !suspension.IsOwnKind(message.Kind) {
+		return
+	}
+	if message.Kind == escrow.KindMarkQuery && message.StartingService != "" {
+		message.Ballot = m.config.FindPromise(message.StartingService).Ballot
+	}
+	m.updateState(func(now time.Duration) { m.state.Receive(sender, message, now) })
+}
+
+// Drain stops every suspended instance, and suspends no other. It returns when they have exited or ctx ends.
+func (m *Manager) Drain(ctx context.Context) {
+	m.updateState(m.state.StartDrain)
+	m.waitUntil(ctx, m.state.IsDrained)
+}
+
+// ReportFinalMarks follows the exit of the last instance. It returns when the other hosts
+// can keep their suspended instances across this process's exit, or ctx ends. Nothing starts afterwards.
+func (m *Manager) ReportFinalMarks(ctx context.Context) {
+	m.Drain(ctx)
+	m.updateState(m.state.ReportFinalMarks)
+	m.waitUntil(ctx, m.state.HasReportedFinalMarks)
+}
+
+// Close is Drain without a timeout, and then stops the manager's timer.
+func (m *Manager) Close() {
+	m.Drain(context.Background())
+	m.updateState(func(time.Duration) {
+		m.cancel()
+		m.timer.Stop()
+	})
 }
 
 // DescribeService returns the status of a revision whose snapshot has the decision start.
 func (m *Manager) DescribeService(key string, revision naming.Revision, start driver.StartDecision) *hostv1.Suspension {
-	status := &hostv1.Suspension{Reason: "no instance has become idle on the service's home"}
 	settings, _ := m.config.Catalog.FindRevision(key, revision)
-	if err := checkStartDecision(settings.SuspendMode, start); err != nil {
-		status.Reason = err.Error()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	status := m.state.GetStatus(key, revision)
+	if found := m.apps[status.Suspended]; found != nil {
+		return &hostv1.Suspension{IsSuspended: true, Connections: found.suspended.ListConnections(), ImageBytes: found.cost.DiskBytes}
 	}
-	if err := m.checkRevision(key, revision); err != nil {
+	if status.Reason != "" {
+		return &hostv1.Suspension{Reason: status.Reason}
+	}
+	if err := checkStartDecision(settings.SuspendMode, start); err != nil {
 		return &hostv1.Suspension{Reason: err.Error()}
 	}
-	m.updateService(key, func(row *service) {
-		switch found := row.entry; {
-		case found != nil && found.suspended != nil:
-			status = &hostv1.Suspension{IsSuspended: true, Connections: found.suspended.ListConnections(), ImageBytes: found.cost.DiskBytes}
-		case found != nil:
-			status.Reason = "the instance is being saved"
-		case row.refusal.revision == revision:
-			status.Reason = row.refusal.reason
-		case row.runningCount > 0:
-			status.Reason = "the service is awake"
-		}
-	})
-	return status
+	return &hostv1.Suspension{Reason: "no instance has become idle on the service's home"}
 }

@@ -13,10 +13,7 @@ import (
 const httpServerAddress = "192.0.2.1:443"
 
 func (f *fixture) sendPeerEvent(address string) {
-	f.app.mutex.Lock()
-	onPeerEvent := f.app.onPeerEvent
-	f.app.mutex.Unlock()
-	onPeerEvent(address)
+	f.app.getSuspendSpec().OnPeerEvent(address)
 }
 
 func TestResumeForAPeerEventCountsTheTimeAsleep(t *testing.T) {
@@ -69,11 +66,11 @@ func TestPeerEvent(t *testing.T) {
 		}, deliveryAndStop},
 		"leaves the instance to a concurrent wake": {func(f *fixture) {
 			f.sendPeerEvent(httpServerAddress)
-			f.startInstance().process.Stop(0)
+			stopRunningInstance(f.startInstance())
 		}, []string{"resume", "deliver", "reassign", "stop within 0s"}},
 		"does not hide the instance from a build": {func(f *fixture) {
 			f.sendPeerEvent(httpServerAddress)
-			f.BeginBoot(serviceKey)()
+			f.beginBoot()()
 		}, deliveryAndStop},
 	} {
 		runTest(t, name, func(f *fixture) {
@@ -85,7 +82,7 @@ func TestPeerEvent(t *testing.T) {
 			time.Sleep(time.Second)
 			f.requireCalls(slices.Concat(start, test.expectedCalls)...)
 			require.Equal(f, 1, releaseCount)
-			require.NoError(f, f.acquireBudget("", f.app.cost))
+			require.True(f, f.config.DiskBytes.TryAcquire("", f.app.cost.DiskBytes))
 		})
 	}
 }

@@ -1,7 +1,6 @@
 package suspension
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -10,62 +9,35 @@ import (
 	"cirrus.example/cirrus/internal/driver"
 )
 
-// queuedDuration ends between two attempts to resume.
-const queuedDuration = 5 * time.Second
-
-func (f *fixture) queueStop() {
+// queueStop returns when a stop has waited for the memory of other stops, which is free again after remainingDuration.
+func (f *fixture) queueStop(remainingDuration time.Duration) {
 	require.True(f, endIdleInstance(f.startInstance()))
-	f.app.requiresUrgentStop = true
-	f.updateService(serviceKey, func(row *service) { f.stopEntryLocked(row, errors.New("a peer sent data")) })
-	time.Sleep(queuedDuration)
+	f.app.setResumeError(driver.ErrIdleResumeLimit)
+	f.sendPeerEvent("192.0.2.1:5432")
+	time.Sleep(5 * time.Second)
 	f.requireCalls("start", "suspend")
+	time.AfterFunc(remainingDuration-time.Millisecond, func() { f.app.setResumeError(nil) })
 }
 
-func TestUrgentStopDoesNotWaitForOtherStops(t *testing.T) {
-	for name, makeUrgent := range map[string]func(*fixture){
-		"build":            func(f *fixture) { go func() { f.BeginBoot(serviceKey)() }() },
-		"remote start":     func(f *fixture) { f.RecordRemoteStart(serviceKey) },
-		"kept connections": func(*fixture) { time.Sleep(capacityTimeout - queuedDuration) },
-		"lease expiry during a drain": func(f *fixture) {
-			go f.Drain(f.Context())
-			f.SetAdmissionDeadline(f.config.ReadClock()+time.Second, false)
-			time.Sleep(time.Second)
-		},
-	} {
-		runTest(t, name, func(f *fixture) {
-			f.queueStop()
-			makeUrgent(f)
-			f.requireCalls("start", "suspend", "resume", "deliver", "stop within 1s")
-		})
-	}
-}
-
-func TestStartWaitsForTheTimeThatAStopWasQueued(t *testing.T) {
+func TestStartWaitsForAQueuedStop(t *testing.T) {
 	for name, test := range map[string]struct {
-		connectionCount                 int
-		shutdownDuration, expectedDelay time.Duration
+		connectionCount                                    int
+		remainingDuration, shutdownDuration, expectedDelay time.Duration
 	}{
-		"short shutdown":      {1, 4 * time.Second, 4 * time.Second},
-		"long shutdown":       {1, time.Minute, queuedDuration + handoverTimeout},
-		"without connections": {0, time.Minute, queuedDuration + handoverTimeout},
+		"short shutdown":      {1, time.Second, 4 * time.Second, 5 * time.Second},
+		"default shutdown":    {1, time.Second, driver.DefaultGracePeriod, time.Second + driver.DefaultGracePeriod},
+		"long shutdown":       {1, time.Second, time.Minute, queuedStopDelay + handoverTimeout},
+		"long queue":          {1, 30 * time.Second, 0, queuedStopDelay + handoverTimeout},
+		"without connections": {0, time.Second, time.Minute, queuedStopDelay + handoverTimeout},
 	} {
 		runTest(t, name, func(f *fixture) {
 			f.app.cost.ConnectionCount, f.app.shutdownDuration = test.connectionCount, test.shutdownDuration
-			f.queueStop()
-			startTime := time.Now()
-			f.startInstance()
-			require.Equal(f, test.expectedDelay, time.Since(startTime))
+			f.queueStop(test.remainingDuration)
+			require.Zero(f, f.app.reportedStartDelay)
+			require.Equal(f, test.expectedDelay, f.measureStartDelay())
+			require.Equal(f, queuedStopDelay+handoverTimeout, f.app.reportedStartDelay)
+			time.Sleep(2 * time.Minute)
+			require.Contains(f, f.listCalls(), "stop within 1s")
 		})
 	}
-}
-
-func TestStartReportsItsWaitForAQueuedStop(t *testing.T) {
-	runTest(t, "default shutdown timeout", func(f *fixture) {
-		f.app.shutdownDuration = driver.DefaultGracePeriod
-		f.queueStop()
-		require.Zero(f, f.app.reportedStartDelay)
-		time.Sleep(maxStartDelay)
-		require.Equal(f, driver.DefaultGracePeriod, f.measureStartDelay())
-		require.Equal(f, maxStartDelay, f.app.reportedStartDelay)
-	})
 }

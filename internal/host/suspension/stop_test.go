@@ -9,19 +9,13 @@ import (
 	"cirrus.example/cirrus/internal/driver"
 )
 
-func (a *fakeApp) setResumeError(err error) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.resumeError = err
-}
-
 func TestStopWaitsUntilTheHostCanResume(t *testing.T) {
 	for cause, expectedLockDuration := range map[error]time.Duration{driver.ErrNoCapacity: capacityTimeout, driver.ErrSurvivalExpired: 0} {
 		runTest(t, cause.Error(), func(f *fixture) {
 			require.True(f, endIdleInstance(f.startInstance()))
 			f.app.setResumeError(cause)
 			startTime := time.Now()
-			f.BeginBoot(serviceKey)()
+			f.beginBoot()()
 			require.WithinRange(f, time.Now(), startTime.Add(expectedLockDuration), startTime.Add(expectedLockDuration+maxResumeRetryDelay))
 			time.Sleep(time.Hour)
 			f.app.setResumeError(nil)
@@ -51,7 +45,7 @@ func TestDrainGivesUpAResumeOnlyAfterTheLastRunningInstance(t *testing.T) {
 		require.True(f, endIdleInstance(f.startInstance()))
 		f.app.setResumeError(driver.ErrNoCapacity)
 		running, startTime := f.startInstance(), time.Now()
-		time.AfterFunc(time.Hour, func() { running.End(func() {}) })
+		time.AfterFunc(time.Hour, func() { stopRunningInstance(running) })
 		f.Drain(f.Context())
 		require.WithinDuration(f, startTime.Add(time.Hour+capacityTimeout), time.Now(), maxResumeRetryDelay)
 		require.Contains(f, f.getReason(), "could not be resumed")
@@ -65,20 +59,5 @@ func TestDrainKeepsAnInstanceThatWaitsForOtherStops(t *testing.T) {
 		time.AfterFunc(time.Hour, func() { f.app.setResumeError(nil) })
 		f.Drain(f.Context())
 		f.requireCalls("start", "suspend", "disconnect", "resume", "deliver", "stop within 1s")
-	})
-}
-
-func TestEndOfAStopStartsAWaitingOne(t *testing.T) {
-	runTest(t, "other stops", func(f *fixture) {
-		require.True(f, endIdleInstance(f.startInstance()))
-		f.app.setResumeError(driver.ErrIdleResumeLimit)
-		const otherStopDuration = 10 * time.Second
-		startTime := time.Now()
-		time.AfterFunc(otherStopDuration, func() {
-			f.app.setResumeError(nil)
-			f.stopRunning(&entry{releaseFiles: func() {}}, f.app.startProcess("start"))
-		})
-		f.Drain(f.Context())
-		require.Equal(f, otherStopDuration, time.Since(startTime))
 	})
 }

@@ -27,6 +27,8 @@ var clockOrigin = time.Unix(0, 0)
 
 // Config configures an Agent.
 type Config struct {
+	// ProcessID is membership.Identity.ProcessID. Zero selects a random one.
+	ProcessID uint64
 	// Node.Identity determines whether the node registers as a host or as a router.
 	Node node.Config
 	// Controllers is the list that the node's feed uses. It defaults to a new one.
@@ -132,7 +134,7 @@ func New(config Config) (*Agent, error) {
 		Weight:           config.Weight,
 		DiskID:           diskID,
 		LockID:           lockID,
-		ProcessID:        rand.Uint64(),
+		ProcessID:        cmp.Or(config.ProcessID, rand.Uint64()),
 		ClusterAddress:   config.ClusterAddress,
 		SessionAddress:   config.SessionAddress,
 		ClientAddress:    config.ClientAddress,

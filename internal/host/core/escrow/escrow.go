@@ -202,14 +202,33 @@ func (e *Escrow) FindService(key string) *gate.Service {
 // FindHome returns the name of the home of the service key, if this host knows it,
 // and whether this host is that home and has taken over.
 func (e *Escrow) FindHome(key string) (name string, isThisHost bool) {
-	if e.layout.Count == 0 {
-		return "", false
-	}
-	shard := e.shards[e.layout.FindShard(key)]
+	shard := e.findShard(key)
 	if shard == nil {
 		return "", false
 	}
 	return shard.homeName, shard.isHome
+}
+
+// Promise is the highest ballot that a host has seen for a shard.
+type Promise struct {
+	Ballot Ballot
+	// IsHome means that the ballot is the host's own, and that it has taken over.
+	IsHome bool
+}
+
+// FindPromise returns the promise for the shard of the service key, also after this host has left it.
+func (e *Escrow) FindPromise(key string) Promise {
+	if shard := e.findShard(key); shard != nil {
+		return Promise{Ballot: shard.promise, IsHome: shard.isHome}
+	}
+	return Promise{}
+}
+
+func (e *Escrow) findShard(key string) *shard {
+	if e.layout.Count == 0 {
+		return nil
+	}
+	return e.shards[e.layout.FindShard(key)]
 }
 
 // HasPendingGrant reports whether this host is the home of the service key and a responsive

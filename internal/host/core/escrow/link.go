@@ -58,7 +58,7 @@ func (s *shard) findLink(name string) *link {
 func (s *shard) updateLinks(isTakeover bool, now time.Duration) {
 	var links []*link
 	hasChanged := false
-	for _, name := range s.record.listMembers() {
+	for _, name := range s.record.ListMembers() {
 		if name == s.escrow.name {
 			continue
 		}

@@ -25,7 +25,8 @@ type Ballot struct {
 	Incarnation int64 `json:"incarnation"`
 }
 
-func (b Ballot) isAfter(other Ballot) bool {
+// IsAfter reports whether b is a later tenure than other.
+func (b Ballot) IsAfter(other Ballot) bool {
 	return b.Epoch > other.Epoch || b.Epoch == other.Epoch && b.Incarnation > other.Incarnation
 }
 
@@ -44,7 +45,7 @@ const (
 	KindReport
 	// KindUnreachable answers Envelope.ChecksReachability. It does not travel, and has no other field.
 	KindUnreachable
-	// KindStart tells a host that the sender runs StartingService. Escrow ignores it, and the following kinds.
+	// KindStart tells a host that the sender runs StartingService, or has run it. It and the following kinds belong to package suspension.
 	KindStart
 	// KindStartAcknowledgement returns the StartingService and StartSequence of a KindStart whose StartSequence is not zero.
 	KindStartAcknowledgement
@@ -52,10 +53,18 @@ const (
 	KindQueuedStop
 	// KindShutdown tells a home that the sender's last instance of StartingService shuts down or, without IsRunning, has exited.
 	KindShutdown
-	// KindStartQuery asks for a KindStartAnswer with the same StartingService and StartSequence.
+	// KindStartQuery asks for a KindStartAnswer with the same StartingService and StartSequence. Only a release without run marks sends it.
 	KindStartQuery
 	// KindStartAnswer has IsRunning if the sender runs StartingService, or its final KindStart has not been acknowledged.
 	KindStartAnswer
+	// KindMarkQuery asks for a KindMarkAnswer with the same StartingService, which may be empty, and StartSequence.
+	KindMarkQuery
+	// KindMarkAnswer has the sender's RunMark of StartingService, and the Ballot that it has promised for that service.
+	KindMarkAnswer
+	// KindFinalMarks has the FinalMarks of a process that starts nothing more.
+	KindFinalMarks
+	// KindFinalMarksAcknowledgement has the ProcessID of a KindFinalMarks as its StartSequence.
+	KindFinalMarksAcknowledgement
 )
 
 // Message is exchanged between the home of a shard and one holder. All values
@@ -77,6 +86,11 @@ type Message struct {
 	StartSequence   uint64        `json:"start_sequence,omitempty"`
 	StartDelay      time.Duration `json:"start_delay,omitempty"`
 	IsRunning       bool          `json:"running,omitempty"`
+	// ProcessID and RunClock are the sender's. They are zero if its release has no run marks.
+	ProcessID  uint64            `json:"process_id,omitempty"`
+	RunClock   uint64            `json:"run_clock,omitempty"`
+	RunMark    uint64            `json:"run_mark,omitempty"`
+	FinalMarks map[string]uint64 `json:"final_marks,omitempty"`
 }
 
 // Grant changes a holder's share of one service's cap. A holder applies each

@@ -103,6 +103,13 @@ func (s *Shard) findScope(hostName string) (found scope) {
 	return found
 }
 
+// ListServiceHosts returns the members that may have slots of the service key.
+func (s *Shard) ListServiceHosts(key string) []string {
+	return slices.DeleteFunc(s.ListMembers(), func(name string) bool {
+		return name != s.Home && !slices.Contains(s.Replicas, name) && !s.findScope(name).contains(key)
+	})
+}
+
 // findSpread returns the zero value if the service key has no spread.
 func (s *Shard) findSpread(key string) Spread {
 	for _, spread := range s.Spreads {

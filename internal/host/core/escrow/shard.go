@@ -31,7 +31,7 @@ type shard struct {
 	// New rows start from it, so that a duplicate is not applied a second time.
 	sequenceFloor uint64
 
-	// The state of a home. links follows the order of listMembers.
+	// The state of a home. links follows the order of ListMembers.
 	links              []*link
 	linkedVersion      int64 // the version of record that links reflects
 	nextHolderUpdateAt time.Duration
@@ -39,8 +39,8 @@ type shard struct {
 	earlySenders []string
 }
 
-// listMembers returns the hosts that may have grants, in order of preference.
-func (s *Shard) listMembers() []string {
+// ListMembers returns the hosts that may have grants, in order of preference.
+func (s *Shard) ListMembers() []string {
 	var names []string
 	for _, name := range slices.Concat([]string{s.Home, s.Standby}, s.Replicas, s.Holders) {
 		if name != "" && !slices.Contains(names, name) {
@@ -64,7 +64,7 @@ func (s *shard) setRecord(record Shard, now time.Duration) {
 			service.MarkDirty()
 		}
 	}
-	if !slices.Contains(record.listMembers(), s.escrow.name) {
+	if !slices.Contains(record.ListMembers(), s.escrow.name) {
 		s.leaveShard(now)
 	} else if !s.isLoaded {
 		s.isLoaded, s.needsInventory = true, true
@@ -114,7 +114,7 @@ func (s *shard) updateRole(now time.Duration) {
 }
 
 func (s *shard) raisePromise(ballot Ballot, homeName string, now time.Duration) {
-	if !ballot.isAfter(s.promise) {
+	if !ballot.IsAfter(s.promise) {
 		return
 	}
 	s.stepDown(now)
