@@ -228,8 +228,6 @@ type RestoreSpec struct {
 	ShutdownTimeout time.Duration
 	// IsBackground means that no request waits for the instance, so that it yields the CPUs to wakes.
 	IsBackground bool
-	// IsUrgentStop lets Suspended.Resume, after PrepareIdleResume, use free memory that other stops have reserved.
-	IsUrgentStop bool
 }
 
 // Memory is the memory that instances can use on this machine.

@@ -116,12 +116,12 @@ func (b *build) logChunk(chunk []byte) {
 
 // createSnapshot writes an image of the app in the mode driver.StartClone, and otherwise a boot plan.
 func (b *build) createSnapshot(ctx context.Context) error {
-	releaseMemory, err := b.driver.capacity.reserveMemory(applyDefaultLimits(b.spec.Limits).MemoryBytes / unmeasuredFootprintDivisor)
+	reservation, err := b.driver.capacity.reserveMemory(applyDefaultLimits(b.spec.Limits).MemoryBytes / unmeasuredFootprintDivisor)
 	if err != nil {
 		return err
 	}
 	app, err := b.bootWithOptionalPreload(ctx)
-	releaseMemory()
+	reservation.releaseMemory()
 	if err != nil {
 		return explainCommandError(err, &b.spec)
 	}

@@ -41,12 +41,10 @@ type capacityMonitor struct {
 	memory       driver.Memory
 	sampledAt    time.Time
 	isRefreshing bool
-	// reservedBytes is the footprint of the instances that are starting, and what each idleReservation has not loaded.
+	// reservedBytes is what the holders of reservations have not loaded.
 	reservedBytes int64
-	// idleResumeBytes is the footprint of the instances that hold an idleReservation.
+	// idleResumeBytes is the size of the reservations of the instances that were resumed without requests.
 	idleResumeBytes int64
-	// overcommittableBytes is the part of reservedBytes that driver.RestoreSpec.IsUrgentStop ignores.
-	overcommittableBytes int64
 }
 
 func newCapacityMonitor() *capacityMonitor {
@@ -69,26 +67,10 @@ func (m *capacityMonitor) readMemory() driver.Memory {
 	return m.memory
 }
 
-// reserveMemory charges footprintBytes until the first sample after the one call of release.
-func (m *capacityMonitor) reserveMemory(footprintBytes int64) (release func(), err error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.refreshLocked(m.reservedBytes + footprintBytes)
-	if freeBytes := m.memory.HeadroomBytes - m.reservedBytes; freeBytes < footprintBytes {
-		return nil, fmt.Errorf("%w: the app needs %d MiB, and %d MiB are available above the reserve", driver.ErrNoCapacity, footprintBytes>>20, max(freeBytes, 0)>>20)
-	}
-	m.reservedBytes += footprintBytes
-	return func() {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		m.releaseLocked(footprintBytes)
-	}, nil
-}
-
-// releaseLocked counts releasedBytes as used until the next sample. A negative value reserves them again.
+// releaseLocked counts releasedBytes as used until the next sample.
 func (m *capacityMonitor) releaseLocked(releasedBytes int64) {
 	m.reservedBytes -= releasedBytes
-	m.memory.HeadroomBytes = max(m.memory.HeadroomBytes-max(releasedBytes, 0), 0)
+	m.memory.HeadroomBytes = max(m.memory.HeadroomBytes-releasedBytes, 0)
 }
 
 // refreshLocked waits for a new sample only if the last is very old, or would refuse requiredBytes.
@@ -109,7 +91,10 @@ func (m *capacityMonitor) refreshLocked(requiredBytes int64) {
 // measureFootprint returns the memory of an app that is not page cache, rounded up to footprintUnit.
 // A boot allocates that much, and a clone does once it has used all its pages.
 func measureFootprint(box *sandbox.Sandbox) int64 {
-	var totalBytes int64
+	return (measureAnonymousBytes(box)/footprintUnit + 1) * footprintUnit
+}
+
+func measureAnonymousBytes(box *sandbox.Sandbox) (totalBytes int64) {
 	visitProcesses(box, func(process appProcess) bool {
 		rollup, _ := procfs.ReadText(process.pid, "smaps_rollup") // fails if the process has ended
 		for line := range strings.Lines(rollup) {
@@ -121,7 +106,7 @@ func measureFootprint(box *sandbox.Sandbox) int64 {
 		}
 		return true
 	})
-	return (totalBytes/footprintUnit + 1) * footprintUnit
+	return totalBytes
 }
 
 func (m *capacityMonitor) hasRoomForCaches() bool {

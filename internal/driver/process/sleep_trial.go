@@ -115,11 +115,11 @@ func (o wakeObservation) isWorseThan(baseline wakeObservation) bool {
 func (t sleepTrial) inspectWake(ctx context.Context, monotonicOffset, wallOffset time.Duration, inspect func(*instance)) error {
 	source := snapshot{metadata: new(*t.source.metadata), manifest: t.source.manifest, layer: t.source.layer, secrets: t.source.secrets, hasUpperArchive: t.source.hasUpperArchive}
 	source.metadata.Realtime -= int64(monotonicOffset)
-	releaseMemory, err := t.driver.capacity.reserveMemory(source.manifest.FootprintBytes)
+	reservation, err := t.driver.capacity.reserveMemory(source.manifest.FootprintBytes)
 	if err != nil {
 		return err
 	}
-	defer releaseMemory()
+	defer reservation.releaseMemory()
 	options := restoreOptions{isolatesEgress: true, wallClockOffset: wallOffset}
 	trial, err := t.driver.createInstance(ctx, &source, t.spec, options)
 	if err != nil {

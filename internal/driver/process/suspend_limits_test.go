@@ -4,7 +4,6 @@ package process
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"testing"
@@ -14,7 +13,6 @@ import (
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 // setAvailableMemory waits for a refresh in progress, which reads readBytes without the mutex.
@@ -88,7 +86,10 @@ func TestResumeForAStopReservesMemoryUntilTheExit(t *testing.T) {
 
 	resumeWithoutRequests()
 	app.instance.Reassign(app.spec)
-	require.Eventually(t, func() bool { return getReservedBytes(monitor) == 0 }, testTimeout, pollInterval, "after Reassign")
+	require.Positive(t, getReservedBytes(monitor), "after Reassign")
+	otherStop, err := monitor.reserveForIdleResume(footprintUnit, 0)
+	require.NoError(t, err, "the instance no longer counts as a stop")
+	otherStop.releaseMemory()
 	suspended = app.suspendInstance()
 
 	resumeWithoutRequests()
@@ -105,7 +106,7 @@ http.server.HTTPServer(("", 8080), http.server.SimpleHTTPRequestHandler).serve_f
 	app := restoreSnapshot(t, d, buildSnapshot(t, d, driver.BuildSpec{Command: []string{"python3", "-c", script}, StartMode: driver.StartBoot})).(*instance)
 	monitor := &capacityMonitor{}
 	setAvailableMemory(t, monitor, minimumMemoryReserve+largeFootprintBytes)
-	reservation, err := monitor.reserveForIdleResume(largeFootprintBytes, 0, false)
+	reservation, err := monitor.reserveForIdleResume(largeFootprintBytes, 0)
 	require.NoError(t, err)
 	go reservation.trackLoadedBytes(app)
 	require.Eventually(t, func() bool { return getReservedBytes(monitor) <= largeFootprintBytes-64<<20 }, testTimeout, pollInterval)
@@ -114,7 +115,7 @@ http.server.HTTPServer(("", 8080), http.server.SimpleHTTPRequestHandler).serve_f
 	require.Zero(t, getReservedBytes(monitor))
 }
 
-func TestResumeForAStopReservesTheHeapOfSeveralWakes(t *testing.T) {
+func TestResumeReservesTheHeapOfSeveralWakes(t *testing.T) {
 	t.Parallel()
 	const wakeCount, bytesPerWake = 4, 16 << 20
 	app := startStatefulApp(t, driver.StartBoot)
@@ -122,11 +123,15 @@ func TestResumeForAStopReservesTheHeapOfSeveralWakes(t *testing.T) {
 		app.resumeInstance(app.suspendInstance())
 		callApp(t, app.instance, "/allocate", fmt.Sprint(bytesPerWake))
 	}
-	suspended := app.suspendInstance()
-	setAvailableMemory(t, app.driver.capacity, minimumMemoryReserve+largeFootprintBytes)
-	suspended.PrepareIdleResume(false)
-	app.resumeInstance(suspended)
-	require.GreaterOrEqual(t, getReservedBytes(app.driver.capacity), int64(wakeCount*bytesPerWake))
+	for _, isIdleResume := range []bool{false, true} {
+		suspended := app.suspendInstance()
+		setAvailableMemory(t, app.driver.capacity, minimumMemoryReserve+largeFootprintBytes)
+		if isIdleResume {
+			suspended.PrepareIdleResume(false)
+		}
+		app.resumeInstance(suspended)
+		require.GreaterOrEqual(t, getReservedBytes(app.driver.capacity), int64(wakeCount*bytesPerWake))
+	}
 	app.verifyAndStop()
 }
 
@@ -135,85 +140,53 @@ func TestConcurrentStopsLeaveHalfOfTheHeadroomForWakes(t *testing.T) {
 	const footprintBytes = 64 << 20
 	monitor := &capacityMonitor{}
 	setAvailableMemory(t, monitor, minimumMemoryReserve+8*footprintBytes)
-	var reservation *idleReservation
+	var reservation *reservation
 	var err error
 	for range 4 {
-		reservation, err = monitor.reserveForIdleResume(footprintBytes, 0, false)
+		reservation, err = monitor.reserveForIdleResume(footprintBytes, 0)
 		require.NoError(t, err)
 	}
-	_, err = monitor.reserveForIdleResume(footprintBytes, 0, false)
+	_, err = monitor.reserveForIdleResume(footprintBytes, 0)
 	require.ErrorIs(t, err, driver.ErrIdleResumeLimit)
 	reservation.releaseMemory()
-	_, err = monitor.reserveForIdleResume(footprintBytes, 0, false)
+	_, err = monitor.reserveForIdleResume(footprintBytes, 0)
 	require.NoError(t, err)
 	_, err = monitor.reserveMemory(4 * footprintBytes)
 	require.NoError(t, err)
 }
 
-func TestUrgentStopUsesMemoryThatOtherStopsHaveNotLoaded(t *testing.T) {
-	t.Parallel()
-	app := startStatefulApp(t, driver.StartBoot)
-	monitor := app.driver.capacity
-	suspended := app.suspendWithLargeFootprint()
-	suspended.PrepareIdleResume(false)
-	otherStop, err := monitor.reserveForIdleResume(largeFootprintBytes, 0, false)
-	require.NoError(t, err)
-	requireRefusal := func(isUrgent bool, message string) {
-		app.spec.IsUrgentStop = isUrgent
-		_, err := suspended.Resume(t.Context(), app.spec)
-		require.ErrorIs(t, err, driver.ErrIdleResumeLimit, message)
-	}
-	requireRefusal(true, "before allowOvercommit")
-	otherStop.allowOvercommit()
-	requireRefusal(false, "without IsUrgentStop")
-	otherStop.setLoadedBytes(largeFootprintBytes)
-	setAvailableMemory(t, monitor, minimumMemoryReserve)
-	requireRefusal(true, "without free memory")
-
-	setAvailableMemory(t, monitor, minimumMemoryReserve+largeFootprintBytes)
-	otherStop.setLoadedBytes(0)
-	app.resumeInstance(suspended)
-	otherStop.releaseMemory()
-	require.Eventually(t, func() bool {
-		thirdStop, err := monitor.reserveForIdleResume(largeFootprintBytes, 0, true)
-		thirdStop.releaseMemory()
-		return err == nil
-	}, testTimeout, pollInterval)
-	app.verifyAndStop()
-	monitor.mutex.Lock()
-	defer monitor.mutex.Unlock()
-	require.Zero(t, monitor.overcommittableBytes)
-}
-
 func TestResumeForAWakeReservesTheMemoryThatItHasNotLoaded(t *testing.T) {
 	t.Parallel()
 	app := startStatefulApp(t, driver.StartBoot)
+	monitor := app.driver.capacity
 	app.resumeInstance(app.suspendWithLargeFootprint())
-	var violation error
-	for deadline := time.Now().Add(testTimeout); violation == nil && time.Now().Before(deadline); time.Sleep(pollInterval) {
-		if getReservedBytes(app.driver.capacity) == 0 {
-			violation = errors.New("reservedBytes is 0 before the instance has loaded its footprint")
-		}
-	}
+	require.Never(t, func() bool { return getReservedBytes(monitor) < largeFootprintBytes/2 }, 2*maxWakeDuration, pollInterval)
+	_, err := monitor.reserveMemory(largeFootprintBytes)
+	require.ErrorIs(t, err, driver.ErrNoCapacity, "a second wake would overcommit the host")
 	app.verifyAndStop()
-	knownbug.Expect(t, "a burst of wakes exhausts the host's memory", violation)
+	require.Zero(t, getReservedBytes(monitor))
 }
 
-func TestUrgentStopsDoNotOvercommitMemory(t *testing.T) {
+func TestCloneReservesTheMemoryThatItHasNotLoaded(t *testing.T) {
 	t.Parallel()
-	const availableBytes = minimumMemoryReserve + largeFootprintBytes
+	const script = `import http.server
+heap = bytearray(b"x") * (64 << 20)
+http.server.HTTPServer(("", 8080), http.server.SimpleHTTPRequestHandler).serve_forever()`
+	d := startDriver(t, Config{})
+	clone := restoreSnapshot(t, d, buildSnapshot(t, d, driver.BuildSpec{Command: []string{"python3", "-c", script}, StartMode: driver.StartClone}))
+	require.Never(t, func() bool { return getReservedBytes(d.capacity) < 48<<20 }, 2*maxWakeDuration, pollInterval)
+	clone.Stop(0)
+	require.Eventually(t, func() bool { return getReservedBytes(d.capacity) == 0 }, testTimeout, pollInterval)
+}
+
+func TestStopsDoNotOvercommitMemory(t *testing.T) {
+	t.Parallel()
 	monitor := &capacityMonitor{}
-	setAvailableMemory(t, monitor, availableBytes)
-	firstStop, err := monitor.reserveForIdleResume(largeFootprintBytes, 0, true)
+	setAvailableMemory(t, monitor, minimumMemoryReserve+largeFootprintBytes)
+	_, err := monitor.reserveForIdleResume(largeFootprintBytes, 0)
 	require.NoError(t, err)
-	firstStop.allowOvercommit()
-	var violation error
-	if _, err := monitor.reserveForIdleResume(largeFootprintBytes, 0, true); err == nil {
-		violation = fmt.Errorf("two stops of %d MiB each run with %d MiB available", largeFootprintBytes>>20, availableBytes>>20)
-	} else {
-		require.ErrorIs(t, err, driver.ErrIdleResumeLimit)
-	}
-	knownbug.Expect(t, "a burst of urgent stops exhausts the host's memory", violation)
+	_, err = monitor.reserveForIdleResume(largeFootprintBytes, 0)
+	require.ErrorIs(t, err, driver.ErrIdleResumeLimit)
 }
 
 func TestSingleStopLeavesMemoryForASmallWake(t *testing.T) {
@@ -221,10 +194,9 @@ func TestSingleStopLeavesMemoryForASmallWake(t *testing.T) {
 	const footprintBytes, writableBytes = 64 << 20, 9 * 64 << 20
 	monitor := &capacityMonitor{}
 	setAvailableMemory(t, monitor, minimumMemoryReserve+writableBytes)
-	reservation, err := monitor.reserveForIdleResume(footprintBytes, writableBytes, false)
+	_, err := monitor.reserveForIdleResume(footprintBytes, writableBytes)
 	require.NoError(t, err)
-	reservation.allowOvercommit()
-	_, err = monitor.reserveForIdleResume(footprintUnit, 0, false)
+	_, err = monitor.reserveForIdleResume(footprintUnit, 0)
 	require.ErrorIs(t, err, driver.ErrIdleResumeLimit)
 	_, err = monitor.reserveMemory(minimumMemoryReserve / 2)
 	require.NoError(t, err)

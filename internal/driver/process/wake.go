@@ -42,15 +42,14 @@ func (i *instance) ReadDiskTime() time.Duration {
 	return 0
 }
 
-// finishWake calls releaseMemory once a sample of the machine's memory would include the instance's use.
-func (d *Driver) finishWake(woken *instance, releaseMemory func()) {
+// finishWake records the pages that the wake has used.
+func (d *Driver) finishWake(woken *instance) {
 	_ = woken.waitRestored(context.Background()) // fails only after the exit
 	select {
 	case <-woken.wakeEnded:
 	case <-woken.exited:
 	case <-time.After(maxWakeDuration):
 	}
-	releaseMemory()
 	if woken.sandbox.Memory() != nil {
 		time.Sleep(accessSampleDelay)
 		woken.sandbox.EndAccessTracking(woken.origin.images.latest != nil)

@@ -37,12 +37,12 @@ func TestStartingInstancesAreChargedTheirFootprint(t *testing.T) {
 func TestReservationsOutlastSamplesOfTheMemory(t *testing.T) {
 	t.Parallel()
 	monitor := &capacityMonitor{readBytes: func() (int64, int64) { return 1 << 30, minimumMemoryReserve + 150<<20 }}
-	release, err := monitor.reserveMemory(100 << 20)
+	reservation, err := monitor.reserveMemory(100 << 20)
 	require.NoError(t, err)
 	time.Sleep(2 * minSampleAge)
 	_, err = monitor.reserveMemory(100 << 20)
 	require.ErrorContains(t, err, "the app needs 100 MiB, and 50 MiB are available")
-	release()
+	reservation.releaseMemory()
 	time.Sleep(2 * minSampleAge)
 	_, err = monitor.reserveMemory(100 << 20)
 	require.NoError(t, err)
