@@ -31,7 +31,7 @@ func TestRootOfAnImageIsConfined(t *testing.T) {
 	setuidCopy := readMember(t, "setuid/grep", "/usr/bin/busybox")
 	setuidCopy.Mode = 0o4755
 	root := host.addImageOnBase(artifact.ImageConfig{}, setuidCopy,
-		// No mount may follow these.
+		// No mount or write may follow these.
 		member{Name: "proc", Linkname: "/../tmp"}, member{Name: "dev", Linkname: "/usr"}, member{Name: "sys", Content: "a file"},
 		member{Name: "etc/cirrus", Linkname: "/bin"}, member{Name: "etc/hosts", Linkname: "../../../etc/passwd"}, member{Name: "etc/hostname/child"})
 	host.forEachStart(driver.BuildSpec{Image: root}, func(app *instance) {
@@ -41,7 +41,7 @@ func TestRootOfAnImageIsConfined(t *testing.T) {
 			"sort /proc/[0-9]*/comm":                                                  "^cirrus-init\nprobe\n(sh|sort)$",
 			"ls /proc/1/root/ /proc/1/cwd/; cat /proc/1/mem /proc/1/fd/0":             "^(.*Permission denied\n?){4} error",
 			"cd /../../.. && ls -d usr app; ls /dev/../.. | grep -c probe":            "^(.*No such file.*\n){2}1$",
-			"cut -d' ' -f5 /proc/self/mountinfo | sort | xargs": "^/ /dev /dev/pts /dev/shm /etc/cirrus /etc/hostname /etc/hosts " +
+			"cut -d' ' -f5 /proc/self/mountinfo | sort | xargs": "^/ /dev /dev/pts /dev/shm /etc/cirrus " +
 				"/proc /proc/cpuinfo /proc/locks /proc/meminfo /proc/stat /sys$",
 			"grep -c ^root /etc/passwd; grep -c localhost /etc/hosts": "^1\n1$",
 			listWritableKernelFiles:                                   "^(/proc/sys/kernel/pid_max)?$", // that of the sandbox

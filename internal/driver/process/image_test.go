@@ -57,7 +57,7 @@ func TestImageIsTheRoot(t *testing.T) {
 	)
 	host.forEachStart(driver.BuildSpec{Image: root, Port: 80, Environment: []string{"PATH=/bin", "NAME=value"}}, func(app *instance) {
 		assertOutputs(t, app, map[string]string{
-			"id":                                   "uid=33(web) gid=34(web) groups=" + formatGroups(root.Groups),
+			"id":                                   "uid=33(web) gid=34(web) groups=34(web),500(extra)",
 			"pwd -P":                               "/srv/data",
 			`echo "$HOME $PATH $PORT $NAME:$LANG"`: "/srv /bin 80 value:",
 			"ls /":                                 "bin\ndev\netc\nprobe\nproc\nroot\nrun\nsrv\nsys\ntmp",
@@ -79,12 +79,17 @@ func TestImageIsTheRoot(t *testing.T) {
 	})
 }
 
-func formatGroups(groups []uint32) string {
-	names := make([]string, len(groups))
-	for index, group := range groups {
-		names[index] = map[uint32]string{34: "34(web)", 500: "500(extra)"}[group]
-	}
-	return strings.Join(names, ",")
+func TestImageKeepsItsChangesToTheHostsFile(t *testing.T) {
+	t.Parallel()
+	host := startImageHost(t)
+	command := []string{"sh", "-c", "printf '192.0.2.1 database' >> /etc/hosts && hostname > /boot-name && exec /probe"}
+	host.forEachStart(driver.BuildSpec{Image: host.addImageOnBase(artifact.ImageConfig{}), Command: command}, func(app *instance) {
+		assertOutputs(t, app, map[string]string{
+			"grep database /etc/hosts": "192.0.2.1 database",
+			"for name in $(cat /boot-name /etc/hostname); do grep -c ^127.*$name /etc/hosts; done": "1\n1",
+			"cat /etc/hostname": app.sandbox.Hostnames().Own,
+		})
+	})
 }
 
 func TestImageNeedsNothingButItsExecutable(t *testing.T) {

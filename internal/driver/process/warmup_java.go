@@ -14,6 +14,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox"
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
 )
 
 //go:generate javaagent/generate.sh
@@ -52,7 +53,7 @@ func runJavaAgent(ctx context.Context, box *sandbox.Sandbox) {
 	if err != nil {
 		return
 	}
-	root, err := os.OpenRoot(fmt.Sprintf("/proc/%d/root", initPID))
+	root, err := os.OpenRoot(fmt.Sprintf("/proc/%d/root/proc/%d/root", initPID, image.RootPID)) // Init's may not be the image.
 	if err != nil {
 		return
 	}

@@ -5,6 +5,8 @@ package sandbox
 import (
 	"cmp"
 	"crypto/rand"
+	"errors"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -29,21 +31,64 @@ func completeHostnames(names Hostnames) Hostnames {
 // Hostnames returns the sandbox's names.
 func (s *Sandbox) Hostnames() Hostnames { return s.hostnames }
 
-// addHostnames requires the root of the scratch filesystem as the working directory, and
-// mounts its files below root. The size and time of each file are constant, because a snapshot identifies an open file by them.
-func (s *Sandbox) addHostnames(program *syscallvm.Program, root string) {
-	names := s.hostnames
-	program.Call("set the host name", unix.SYS_SETHOSTNAME, names.Own, len(names.Own))
-	times := program.Words(rootfs.GeneratedTime.Unix(), 0, rootfs.GeneratedTime.Unix(), 0)
-	for path, contents := range map[string]string{
-		"/etc/hostname": names.Own + "\n",
-		"/etc/hosts":    "127.0.0.1 localhost " + rootfs.Hostname + " " + names.Own + " " + names.AtBoot + "\n",
-	} {
-		file := program.CallResult("create "+path, unix.SYS_OPEN, filepath.Base(path), unix.O_WRONLY|unix.O_CREAT, 0o444)
-		program.Call("write "+path, unix.SYS_WRITE, file, contents, len(contents))
-		program.Call("set the times of "+path, unix.SYS_UTIMENSAT, file, 0, times, 0)
-		addClose(program, file)
-		program.Call("replace "+path, unix.SYS_MOUNT, filepath.Base(path), root+path, 0, unix.MS_BIND, 0)
-		program.Call("make "+path+" read-only", unix.SYS_MOUNT, 0, root+path, 0, unix.MS_REMOUNT|unix.MS_BIND|unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, 0)
+const hostnamePath, hostsPath = "/etc/hostname", "/etc/hosts"
+
+func (n Hostnames) formatFiles() map[string]string {
+	return map[string]string{
+		hostnamePath: n.Own + "\n",
+		hostsPath:    "127.0.0.1 localhost " + rootfs.Hostname + " " + n.Own + " " + n.AtBoot + "\n",
 	}
+}
+
+// addWriteGeneratedFile gives the file a constant time, because a snapshot identifies an open file by its size and time.
+func addWriteGeneratedFile(program *syscallvm.Program, path, contents string) {
+	times := program.Words(rootfs.GeneratedTime.Unix(), 0, rootfs.GeneratedTime.Unix(), 0)
+	file := program.CallResult("create "+path, unix.SYS_OPEN, path, unix.O_WRONLY|unix.O_CREAT, 0o444)
+	program.Call("write "+path, unix.SYS_WRITE, file, contents, len(contents))
+	program.Call("set the times of "+path, unix.SYS_UTIMENSAT, file, 0, times, 0)
+	addClose(program, file)
+}
+
+// addMountHostFiles requires the root of the scratch filesystem as the working directory.
+func (s *Sandbox) addMountHostFiles(program *syscallvm.Program) {
+	const readOnlyFlags = unix.MS_REMOUNT | unix.MS_BIND | unix.MS_RDONLY | unix.MS_NOSUID | unix.MS_NODEV
+	for path, contents := range s.hostnames.formatFiles() {
+		addWriteGeneratedFile(program, filepath.Base(path), contents)
+		program.Call("replace "+path, unix.SYS_MOUNT, filepath.Base(path), path, 0, unix.MS_BIND, 0)
+		program.Call("make "+path+" read-only", unix.SYS_MOUNT, 0, path, 0, readOnlyFlags, 0)
+	}
+}
+
+// addWriteHostFiles is for the boot of an image. The files are part of its overlay, so
+// the app can change them as in a container, and a checkpoint saves them.
+func (s *Sandbox) addWriteHostFiles(program *syscallvm.Program) {
+	for path, contents := range s.hostnames.formatFiles() {
+		addWriteGeneratedFile(program, path, contents)
+	}
+}
+
+// updateHostFiles adds the name of a clone to the restored upper directory of an image.
+// It skips a file that the app has replaced with anything but a regular one.
+func (s *Sandbox) updateHostFiles(upper *os.Root) error {
+	for path, update := range map[string]struct {
+		flag int
+		text string
+	}{
+		hostnamePath: {os.O_TRUNC, s.hostnames.Own + "\n"},
+		hostsPath:    {os.O_APPEND, "\n127.0.0.1 " + s.hostnames.Own + "\n"},
+	} {
+		info, err := upper.Lstat("." + path)
+		if err != nil || !info.Mode().IsRegular() {
+			continue
+		}
+		file, err := upper.OpenFile("."+path, os.O_WRONLY|update.flag, 0)
+		if err != nil {
+			return err
+		}
+		_, err = file.WriteString(update.text)
+		if err := errors.Join(err, file.Close(), upper.Chtimes("."+path, info.ModTime(), info.ModTime())); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -23,7 +23,7 @@ import (
 
 var errImagesUnsupported = errors.New("this host cannot run images, which need /dev/fuse and Linux 6.15")
 
-// listGeneratedImageFiles returns what replaces an image's own files, so that no mount follows a link of the image.
+// listGeneratedImageFiles returns what replaces an image's own files, so that no mount or write follows a link of the image.
 func listGeneratedImageFiles() map[string]imagefs.File {
 	directory := imagefs.File{Mode: fs.ModeDir | 0o755, ModTime: rootfs.GeneratedTime}
 	file := imagefs.File{Mode: 0o644, ModTime: rootfs.GeneratedTime}
@@ -85,11 +85,13 @@ func (s *Sandbox) addEnterImage(program *syscallvm.Program) {
 			addBind(path, path)
 		}
 	}
-	s.addHostnames(program, rootfs.AppDirectory)
 	program.Call("enter the image", unix.SYS_CHDIR, rootfs.AppDirectory)
 	// The host then sees the app's paths without a prefix, and ".." leads nowhere even without the chroot.
 	program.Call("move the image to /", unix.SYS_MOUNT, ".", "/", 0, unix.MS_MOVE, 0)
 	program.Call("change the root", unix.SYS_CHROOT, ".")
+	if s.spec.StartMethod != StartByRestore {
+		s.addWriteHostFiles(program)
+	}
 }
 
 // addBecomeImageUser applies the image's USER. Only user 0 keeps capabilities.

@@ -145,6 +145,7 @@ func (s *Sandbox) addMountRoot(program *syscallvm.Program) ([]int, error) {
 		closeDescriptors(descriptors)
 		return nil, err
 	}
+	program.Call("set the host name", unix.SYS_SETHOSTNAME, s.hostnames.Own, len(s.hostnames.Own))
 	s.addMountView(program)
 	names := make([]string, len(descriptors))
 	for index := range descriptors {
@@ -158,7 +159,7 @@ func (s *Sandbox) addMountRoot(program *syscallvm.Program) ([]int, error) {
 	if isImage {
 		s.addEnterImage(program)
 	} else {
-		s.addHostnames(program, "")
+		s.addMountHostFiles(program)
 		program.Call("enter the app's directory", unix.SYS_CHDIR, rootfs.AppDirectory)
 	}
 	return descriptors, nil

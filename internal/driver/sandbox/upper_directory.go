@@ -21,7 +21,13 @@ func (s *Sandbox) restoreUpperDirectory(archive io.Reader) error {
 		return err
 	}
 	defer upper.Close()
-	return s.runAsSandboxUser(func() error { return layer.ExtractToRoot(archive, upper, s.IDs()) })
+	return s.runAsSandboxUser(func() error {
+		err := layer.ExtractToRoot(archive, upper, s.IDs())
+		if hasNewName := s.spec.Identity.Hostnames.Own == ""; err == nil && hasNewName && s.spec.Root.Image != nil {
+			return s.updateHostFiles(upper)
+		}
+		return err
+	})
 }
 
 // runAsSandboxUser is for writes to a tmpfs of the sandbox, which accepts only the users of its user namespace.
