@@ -28,3 +28,7 @@ The installation is on the path of a wake. It took 0.31 ms at the median of 1,18
 Only the first was built. A restored worker also still waits for a snapshot page while its host is paused. Loading all of a supervised app's memory at each wake would not end that, because the host serves its deployed files too.
 
 Tests: `TestBootedGoAppThatReadsCPUTimeSurvivesAStallOfTheGuard`, `TestBootedAppReadsCPUTimeAndMovesMemoryWithoutTheGuard`.
+
+## A thread that waits for the guard is not idle
+
+Once resumes became the default, a task that polled `time.thread_time()` gave the first request an expired token in 4 of 15 wakes, against 0 of 15 for clones. Such a thread sleeps in the kernel for most of its time. So the app was suspended in the middle of the task, and the save took the thread for one that waits for input, for which no wake waits. Both now count it as running: `TestAppThatWaitsForTheGuardIsBusy`, `TestFirstRequestWaitsForAThreadThatWasSavedInAGuardedCall`.

@@ -17,7 +17,7 @@ type Inspector interface {
 	// ReadDiskTime returns the time that the instance has waited for reads of its snapshot. It does not block.
 	ReadDiskTime() time.Duration
 
-	// IsBusy reports whether a thread of the app runs, or waits for a CPU or a disk.
+	// IsBusy reports whether a thread of the app runs, or waits for a CPU, a disk or the host.
 	IsBusy() bool
 
 	// IsAwaitingReply reports whether a server has yet to answer the app.

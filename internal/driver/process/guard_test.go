@@ -61,6 +61,16 @@ print(min(time.process_time(), time.thread_time(), sum(resource.getrusage(resour
 	require.Equal(t, "True", callApp(t, app, "/", code))
 }
 
+func TestAppThatWaitsForTheGuardIsBusy(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	app := restoreSnapshot(t, d, buildInterpreter(t, d, driver.StartBoot)).(*instance)
+	require.Empty(t, callApp(t, app, "/", "pass"))
+	require.Eventually(t, func() bool { return !app.IsBusy() }, testTimeout, pollInterval)
+	defer app.sandbox.PauseGuard()()
+	require.True(t, app.IsBusy())
+}
+
 func TestSleepTrialWaitsForAStalledGuard(t *testing.T) {
 	t.Parallel()
 	d := startDriver(t, Config{})

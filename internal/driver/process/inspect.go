@@ -57,14 +57,7 @@ func (p appProcess) isGoProgram() bool {
 }
 
 // IsBusy implements driver.Inspector.
-func (i *instance) IsBusy() bool {
-	for _, thread := range i.sandbox.ListThreads() {
-		if thread.IsRunnable {
-			return true
-		}
-	}
-	return false
-}
+func (i *instance) IsBusy() bool { return i.sandbox.HasRunnableThread() || i.sandbox.IsGuardBusy() }
 
 // IsAwaitingReply implements driver.Inspector.
 func (i *instance) IsAwaitingReply() bool {

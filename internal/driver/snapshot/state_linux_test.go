@@ -47,6 +47,13 @@ func TestStateSurvivesRestore(t *testing.T) {
 	}
 }
 
+func TestFirstRequestWaitsForAThreadThatWasSavedInAGuardedCall(t *testing.T) {
+	t.Parallel()
+	for range 3 { // The thread is in the call for most of its time.
+		require.NotZero(t, bootScenario(t, "poll_cpu_time").saveImage().Summary().Stages.HeldCount)
+	}
+}
+
 // A process that was never restored is the reference for every mode.
 func TestMappedMemoryBehavesLikeCopiedMemory(t *testing.T) {
 	t.Parallel()

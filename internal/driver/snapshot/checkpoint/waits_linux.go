@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"cirrus.example/cirrus/internal/driver/snapshot/guard"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 )
 
@@ -84,7 +85,7 @@ func (s *saver) countWaitingThreads(p *process) error {
 			p.acceptingThreadCount++
 		}
 		switch {
-		case !wasBlocked(registers): // it may be about to wait
+		case !wasBlocked(registers) || guard.MayReport(registers.Orig_rax): // it may be about to wait
 			p.timerThreadCount++
 		case classifyTimeout(registers) == timeoutNone:
 		case isGoScheduler && !isAccepting: // sysmon; the app's timers are the timeout of the network poller

@@ -52,6 +52,11 @@ func listRules(isRestored bool) []rule {
 		rule{unix.SYS_CLOCK_GETTIME, firstArgumentOffset, isCPUClock})
 }
 
+// MayReport reports whether the system call with number can wait for a guard. None of those blocks otherwise.
+func MayReport(number uint64) bool {
+	return slices.ContainsFunc(listRules(true), func(r rule) bool { return uint64(r.number) == number })
+}
+
 // assembleFilter returns a filter that reports the calls that match rules, except those of the stub's code.
 func assembleFilter(rules []rule) ([]byte, error) {
 	allow := bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW}

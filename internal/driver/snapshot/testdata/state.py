@@ -454,6 +454,15 @@ def create_alarm():
     yield
 
 
+def poll_cpu_time():
+    def poll():
+        while True:
+            time.thread_time()
+
+    start_child(poll)
+    yield
+
+
 def create_future_lock():
     assert libc.mlockall(2) == 0  # MCL_FUTURE
     yield
