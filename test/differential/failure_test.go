@@ -45,12 +45,13 @@ func TestCrashOfAForkedWorkerIsNeverACompleteBody(t *testing.T) {
 	}
 }
 
-// deployFailingServer returns once every instance of the service "app" has the fault.
+// deployFailingServer returns once every instance of the service "app" has the fault. Clones have it without failing to boot.
 func deployFailingServer(t *testing.T, cluster *harness.Cluster, fault string) {
 	// The deploy tests an instance, so the fault must begin after it.
 	for delay := 2 * time.Second; ; delay *= 2 {
 		faultTime := time.Now().Add(delay)
-		_, err := cluster.TryCommand("deploy", "app", getAppDirectory(t, ""), "--", "python3", "failing.py", fault, fmt.Sprint(float64(faultTime.UnixMilli())/1000))
+		_, err := cluster.TryCommand("deploy", "app", getAppDirectory(t, ""), harness.CloneFlag,
+			"--", "python3", "failing.py", fault, fmt.Sprint(float64(faultTime.UnixMilli())/1000))
 		if err == nil && time.Now().Before(faultTime) {
 			time.Sleep(time.Until(faultTime))
 			return
