@@ -22,6 +22,12 @@ One case surprised us: an app that runs a query of 3.5 s after `listen()`. The b
 **Supervisors.** The sleep trial excused any lost process if some process had gunicorn's heartbeat file, because file times do not follow the trial's wall clock. It now excuses only processes that have such a file.
 We considered requiring that the file is being updated. Uvicorn's workers update it by the wall clock, which the second trial leaves unchanged, so that would refuse them.
 
+In that trial gunicorn 20 replaces its workers forever, and the CPU time of those that have exited does not count, so the trial ran until its timeout of 30 s. It now ends 2 s after the wake if a process is lost.
+The deploy of a Flask app with two workers went from 32 s to 4.6 s (one run each, on a loaded machine; 16 s with 298e2f1f).
+
+**A cover that we removed by accident.** The step observer also noticed a running thread. Without it, a wake took a short wait for the restore as proof that no timer still computed, although the waiting goroutine may itself have started late.
+That is the likely reason why, under load, one first request in six overtook a computation of 200 ms. The wake now also checks for a running thread once the instance is older than 80 ms.
+
 **What has no fix.**
 
 | Case | Why |

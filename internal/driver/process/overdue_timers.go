@@ -91,7 +91,11 @@ func (i *instance) waitForOverdueTimers(ctx context.Context) {
 		return
 	}
 	activity := i.sandbox.ReadEgressActivity()
-	if !hasWork && activity.EventCount == eventCount && len(activity.AwaitedDestinations) == 0 && time.Since(startTime) < minUnsettledDuration {
+	// startTime is late if this goroutine waited for a CPU, so a thread of an older instance may have outlasted the restore's wait.
+	hasSettled := func() bool {
+		return time.Since(i.createTime) < minUnsettledDuration || time.Since(startTime) < minUnsettledDuration && !i.IsBusy()
+	}
+	if !hasWork && activity.EventCount == eventCount && len(activity.AwaitedDestinations) == 0 && hasSettled() {
 		return
 	}
 	if i.origin.spec.OnOverdueWork != nil {

@@ -144,7 +144,7 @@ func (t sleepTrial) inspectWake(ctx context.Context, monotonicOffset, wallOffset
 func (t sleepTrial) observeWake(ctx context.Context, monotonicOffset, wallOffset time.Duration) (result wakeObservation, err error) {
 	result.wallOffset = wallOffset
 	err = t.inspectWake(ctx, monotonicOffset, wallOffset, func(trial *instance) {
-		result.hazard = trial.waitForCatchUp(ctx)
+		result.hazard = trial.waitForCatchUpOrLoss(ctx)
 		if result.lostPIDs = trial.listLostProcesses(); len(result.lostPIDs) > 0 {
 			result.hazard = fmt.Errorf("process %d %w", result.lostPIDs[0], errExitsAfterSleep)
 		}
@@ -158,6 +158,18 @@ func (t sleepTrial) observeWake(ctx context.Context, monotonicOffset, wallOffset
 		result.cpuTime, result.switchCount = trial.sandbox.ReadCPUTime(), trial.sandbox.CountVoluntarySwitches()
 	})
 	return result, err
+}
+
+// waitForCatchUpOrLoss is waitForCatchUp, but ends after maxCatchUpTime if the instance has lost a process.
+// A supervisor may replace its workers forever, and the CPU time of those that have exited does not count.
+func (i *instance) waitForCatchUpOrLoss(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(maxCatchUpTime, func() {
+		pollUntil(ctx, func() bool { return len(i.listLostProcesses()) > 0 })
+		cancel()
+	}).Stop()
+	return i.waitForCatchUp(ctx)
 }
 
 // waitForCatchUp returns errReplaysTicks if the instance stays busy.
