@@ -56,6 +56,9 @@ func buildProbeArtifact() (string, error) {
 
 func startDriver(t testing.TB, config Config) *Driver {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("not in the -short tier")
+	}
 	if config.StateDirectory == "" {
 		config.StateDirectory = t.TempDir()
 	}

@@ -84,6 +84,9 @@ func TestUnsupportedRuntimeFailsTheBuild(t *testing.T) {
 }
 
 func startDriver(t testing.TB) *process.Driver {
+	if testing.Short() {
+		t.Skip("not in the -short tier")
+	}
 	d, err := process.New(process.Config{StateDirectory: t.TempDir(), AllowPartialIsolation: true})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, d.Close()) })
