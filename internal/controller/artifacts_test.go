@@ -10,11 +10,11 @@ import (
 	"os"
 	"os/exec"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
@@ -58,21 +58,33 @@ func TestGarbageCollectionKeepsReferencedArtifacts(t *testing.T) {
 	require.Equal(t, "kept", c.fetchApp("kept"))
 }
 
-func TestDeployDoesNotCommitCollectedArtifact(t *testing.T) {
-	var cluster atomic.Pointer[testCluster]
-	var buildCount atomic.Int32
-	c := startCluster(t, clusterOptions{configure: shortenRetention, hooks: controllertest.Hooks{
-		// The first boot lasts until the collector has deleted the artifact.
-		OnBuild: func(ctx context.Context, _ *hostv1.BuildSnapshotRequest) (*hostv1.BuildFailure, error) {
-			for isFirst := buildCount.Add(1) == 1; isFirst && ctx.Err() == nil && len(cluster.Load().listBlobPaths(0)) > 0; {
-				time.Sleep(10 * time.Millisecond)
-			}
-			return nil, nil
-		},
-	}})
-	cluster.Store(c)
+// outlastRetention is a build during which the collector, with shortenRetention, can mark an artifact and delete it.
+func outlastRetention(context.Context, *hostv1.BuildSnapshotRequest) (*hostv1.BuildFailure, error) {
+	time.Sleep(4 * time.Second)
+	return nil, nil
+}
+
+func TestDeployThatOutlastsTheRetentionKeepsItsArtifact(t *testing.T) {
+	c := startCluster(t, clusterOptions{configure: shortenRetention, hooks: controllertest.Hooks{OnBuild: outlastRetention}})
 	require.Equal(t, "r1", c.deployApp("web", "content"))
-	require.Greater(t, buildCount.Load(), int32(1))
+	require.Equal(t, "content", c.fetchApp("web"))
+}
+
+func TestDeployUploadsCollectedBlobsAgain(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	uploadCount := 0
+	_, err := c.api.DeployDirectory(t.Context(), writeApp(t, "content"), newDeployRequest("web"), func(message string) {
+		if !strings.HasPrefix(message, "uploaded") {
+			return
+		}
+		if uploadCount++; uploadCount == 1 {
+			for _, path := range c.listBlobPaths(0) {
+				assert.NoError(t, os.Remove(path))
+			}
+		}
+	})
+	require.NoError(t, err)
+	require.Greater(t, uploadCount, 1)
 	require.Equal(t, "content", c.fetchApp("web"))
 }
 

@@ -2,23 +2,19 @@ package controller_test
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/stretchr/testify/require"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
-	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/controller/controllertest"
 	"cirrus.example/cirrus/internal/model/artifact"
@@ -95,21 +91,9 @@ func TestLayersAreSharedRepairedAndCollected(t *testing.T) {
 	c.waitForBlobCount(0)
 }
 
-func TestImageDeployDoesNotCommitCollectedLayers(t *testing.T) {
-	var cluster atomic.Pointer[testCluster]
-	var buildCount atomic.Int32
-	c := startCluster(t, clusterOptions{configure: shortenRetention, hooks: controllertest.Hooks{
-		// The first boot lasts until the collector has deleted every blob.
-		OnBuild: func(ctx context.Context, _ *hostv1.BuildSnapshotRequest) (*hostv1.BuildFailure, error) {
-			for isFirst := buildCount.Add(1) == 1; isFirst && ctx.Err() == nil && len(cluster.Load().listBlobPaths(0)) > 0; {
-				time.Sleep(10 * time.Millisecond)
-			}
-			return nil, nil
-		},
-	}})
-	cluster.Store(c)
+func TestDeployThatOutlastsTheRetentionKeepsItsLayers(t *testing.T) {
+	c := startCluster(t, clusterOptions{configure: shortenRetention, hooks: controllertest.Hooks{OnBuild: outlastRetention}})
 	requireDeploy(t, c.api, "web", "", "repeated", "repeated")
-	require.Greater(t, buildCount.Load(), int32(1))
 	require.Equal(t, []string{"repeated", "repeated"}, c.fetchLayers("default", "web"))
 }
 

@@ -157,7 +157,7 @@ func (r *Repository) collectRecords(ctx context.Context) error {
 		if err := r.config.Store.WaitForRevision(ctx, record.StoreRevision); err != nil {
 			return err
 		}
-		isReferenced, isMarked := r.isReferenced(key), record.UnreferencedSinceUnixMillis != 0
+		isReferenced, isMarked := r.isHeld(key) || r.isReferenced(key), record.UnreferencedSinceUnixMillis != 0
 		next := proto.CloneOf(record)
 		switch {
 		case isReferenced && isMarked:

@@ -22,15 +22,24 @@ import (
 // the record says durable, since disks may have failed or been replaced after that.
 //
 // Counting reads every byte, so calls for the same artifact share a success until its
-// caller calls release. That caller relies on the count for as long.
+// caller calls release. That caller relies on the count for as long. The collector keeps the artifact until release.
 func (r *Repository) Persist(ctx context.Context, project, digest string, kind controllerv1.ArtifactKind) (release func(), err error) {
 	if err := validateBlobName(project, digest); err != nil {
 		return nil, err
 	}
-	release, err = r.verifications.run(ctx, store.FormatArtifactKey(project, digest)+"/"+kind.String(), func() error {
+	key := store.FormatArtifactKey(project, digest)
+	releaseHold := r.holdArtifact(ctx, key)
+	releaseVerification, err := r.verifications.run(ctx, key+"/"+kind.String(), func() error {
 		return store.RetryConflicts(ctx, func() error { return r.tryPersist(ctx, project, digest, kind) })
 	})
-	return release, explainMissingBlob(digest, err)
+	if err != nil {
+		releaseHold()
+		return nil, explainMissingBlob(digest, err)
+	}
+	return func() {
+		releaseVerification()
+		releaseHold()
+	}, nil
 }
 
 func explainMissingBlob(digest string, err error) error {

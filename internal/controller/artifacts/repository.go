@@ -80,6 +80,8 @@ type Repository struct {
 	diskOnlySizes map[string]int64
 	// reservedSizes has, by project, the bytes of the new artifacts that are being copied to the bucket.
 	reservedSizes map[string]int64
+	// holdCounts has, by key, the number of unreleased calls of holdArtifact.
+	holdCounts map[string]int
 	// confirmedAt is when ConfirmStore first succeeded, or zero.
 	confirmedAt time.Time
 
@@ -96,6 +98,7 @@ func New(config Config) *Repository {
 		bucketSizes:    map[string]int64{},
 		passSignal:     make(chan struct{}, 1),
 		reservedSizes:  map[string]int64{},
+		holdCounts:     map[string]int{},
 		repairErrors:   map[string]error{},
 		unrepairedKeys: map[string]bool{},
 		manifestBytes:  semaphore.NewWeighted(artifact.MaxBlobSize),
