@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,7 +40,7 @@ func buildWithDefects(t *testing.T, defects []defect) string {
 			require.NoError(t, err)
 			if pattern.Match(source) {
 				matchCount++
-				replacements[path] = filepath.Join(directory, filepath.Base(path))
+				replacements[path] = filepath.Join(directory, strings.ReplaceAll(defect.packagePath, "/", "-")+"-"+filepath.Base(path))
 				require.NoError(t, os.WriteFile(replacements[path], pattern.ReplaceAll(source, []byte("$0\n"+defect.statement)), 0o600))
 			}
 		}

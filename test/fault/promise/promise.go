@@ -48,6 +48,7 @@ type service struct {
 	shutdownTimeout time.Duration
 	initialVersion  string
 	isInBootMode    bool
+	isCloned        bool
 	brokerUse       workload.BrokerUse
 	requests        []*request
 	deploys         []*history.Record
@@ -95,6 +96,7 @@ func Check(evidence Evidence) (*Report, error) {
 		c.checkBoots(service)
 		c.checkLeases(service)
 		c.checkSessions(service)
+		c.checkFreshness(service)
 		c.countResumes(service)
 		c.checkCap(service)
 		c.checkRefusals(service)
@@ -119,6 +121,7 @@ func (c *checker) groupByService() ([]*service, error) {
 		}
 		for index := range group.Count {
 			added := &service{name: group.FormatService(index), maxConcurrency: maxConcurrency, idleTimeout: idleTimeout, initialVersion: group.FormatService(index % group.Images)}
+			added.isCloned = group.GetStartMode() == "clone"
 			added.isInBootMode, added.brokerUse = group.Settings["start-mode"] == "boot", group.Broker
 			added.reportsEvents, added.shutdownTimeout = !group.RunsRealApps(), shutdownTimeout
 			services, servicesByName[added.name] = append(services, added), added

@@ -26,6 +26,7 @@ const (
 	UnexplainedError   Rule = "1: platform error that no fault explains"
 	NoProgress         Rule = "1: too few requests answered"
 	RepeatedResume     Rule = "1: image resumed more than once"
+	StaleResume        Rule = "1: instance resumed after another host had served"
 	CorruptConnection  Rule = "2: byte of an outbound connection lost or repeated"
 	LostJob            Rule = "2: job lost without a failure of its host"
 	LostShutdown       Rule = "2: instance ended without SIGTERM or a failure of its host"

@@ -30,6 +30,34 @@ func (c *checker) checkSteps() {
 	}
 }
 
+// checkFreshness finds a resume although another host had answered a request since the boot's first response.
+// Clones share a boot without a resume.
+func (c *checker) checkFreshness(service *service) {
+	answered := slices.DeleteFunc(slices.Clone(service.requests), func(r *request) bool { return r.BootID == "" || service.isCloned })
+	slices.SortFunc(answered, func(a, b *request) int { return cmp.Compare(a.FirstByteTime, b.FirstByteTime) })
+	firstByBoot, seenInstances := map[string]*request{}, map[string]bool{}
+	for index, wake := range answered {
+		first, isNewInstance := cmp.Or(firstByBoot[wake.BootID], wake), !seenInstances[wake.Instance]
+		firstByBoot[wake.BootID], seenInstances[wake.Instance] = first, true
+		if wake.IsWake && isNewInstance && first.Instance != wake.Instance {
+			c.checkResume(first, wake, answered[:index])
+		}
+	}
+}
+
+// checkResume accepts a request on another host that may have followed the beginning of the resume,
+// which an earlier request than wake can have caused. A pause of the host can delay a resume indefinitely.
+func (c *checker) checkResume(first, wake *request, earlier []*request) {
+	hasHostFailed := func(f *Fault) bool { return slices.Contains(f.FailedHosts, wake.host) }
+	for _, other := range earlier {
+		isMissed := other.host != wake.host && other.StartTime > first.FirstByteTime && other.FirstByteTime < wake.StartTime-int64(TimeTolerance)
+		if isMissed && !c.hasFault(other.StartTime, wake.StartTime, 0, hasHostFailed) {
+			c.report.addViolation(StaleResume, wake.Record, "it has the boot of instance %s, after which %s served request %s", first.Instance, other.Instance, other.ID)
+			return
+		}
+	}
+}
+
 // countResumes counts the instances that continued the boot of an earlier one. An app that connects during its boot is not cloned.
 func (c *checker) countResumes(service *service) {
 	if service.brokerUse == "" || service.brokerUse == workload.BrokerLazy {

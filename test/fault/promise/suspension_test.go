@@ -38,12 +38,32 @@ func TestSuspensionRules(t *testing.T) {
 			s.addSession(start, 105, 106).Machine = "host-2"
 		}
 	}
+	// resumeAfter adds the responses of a boot at 10, of otherHost at otherTime, and of that boot's resume at 120.
+	resumeAfter := func(otherHost string, otherTime int64, faults ...Fault) func(*script) {
+		return func(s *script) {
+			s.Groups[0].Settings["start-mode"] = "auto"
+			s.addResponse(10, 11, history.Complete).BootID = "first"
+			other := s.addResponse(otherTime, otherTime+1, history.Complete)
+			other.BootID, other.Instance = "other", otherHost+"-abcd-8"
+			wake := s.addResponse(120, 121, history.Complete)
+			wake.BootID, wake.Instance, wake.IsWake = "first", "host-1-abcd-9", true
+			for _, fault := range faults {
+				s.addFault(fault)
+			}
+		}
+	}
 	for name, test := range map[string]struct {
 		prepare       func(*script)
 		expectedRules []Rule
 	}{
 		"distinct steps":                 {addEvents(observe.Step, "a/1", "a/2", "b/1"), nil},
 		"repeated step":                  {addEvents(observe.Step, "a/1", "a/2", "a/2"), []Rule{RepeatedResume}},
+		"resume after a remote run":      {resumeAfter("host-2", 50), []Rule{StaleResume}},
+		"resume after a partition":       {resumeAfter("host-2", 105, Fault{PartitionedHosts: hosts}), []Rule{StaleResume}},
+		"resume after a local overlap":   {resumeAfter("host-1", 50), nil},
+		"remote run before the boot":     {resumeAfter("host-2", 5), nil},
+		"remote run during the resume":   {resumeAfter("host-2", 118), nil},
+		"remote run during a pause":      {resumeAfter("host-2", 105, Fault{FailedHosts: hosts}), nil},
 		"wrong message to the app":       {addEvents(observe.WrongMessage, "a"), []Rule{CorruptConnection}},
 		"wrong message to the broker":    {func(s *script) { s.addSession(1, 1, 2).WrongMessage = "x" }, []Rule{CorruptConnection}},
 		"job lost with its host":         {loseJobDuring(Fault{FailedHosts: hosts}), nil},
