@@ -20,9 +20,9 @@ func newRevisionsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		rows := []row{{"REVISION", "TRAFFIC", "CREATED", "PREVIEW URL", "COMMAND"}}
+		rows := []row{{"REVISION", "TRAFFIC", "CREATED", "PREVIEW URL", "COMMAND", "IMAGE"}}
 		for _, revision := range result.GetRevisions() {
-			rows = append(rows, row{revision.GetRevision(), fmt.Sprintf("%d%%", revision.GetTrafficPercent()), formatTime(revision.GetCreateTime()), revision.GetPreviewUrl(), strings.Join(revision.GetCommand(), " ")})
+			rows = append(rows, row{revision.GetRevision(), fmt.Sprintf("%d%%", revision.GetTrafficPercent()), formatTime(revision.GetCreateTime()), revision.GetPreviewUrl(), strings.Join(revision.GetCommand(), " "), revision.GetImage()})
 		}
 		return call.printTable(result, rows...)
 	})

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -33,6 +34,7 @@ func newStatusCommand() *cobra.Command {
 			{"State", service.GetState()},
 			{"Traffic", formatTraffic(service.GetTraffic())},
 			{"Deployed", formatTime(service.GetDeployTime())},
+			{"Image", cmp.Or(revision.GetImage(), "none")},
 			{"Command", fmt.Sprintf("%q", revision.GetCommand())},
 			{"Start mode", formatStartMode(revision.GetStartMode(), revision.GetStartModeReason())},
 			{"Suspend", settings.GetSuspend()},
@@ -43,6 +45,7 @@ func newStatusCommand() *cobra.Command {
 			{"Queue timeout", settings.GetQueueTimeout().AsDuration()},
 			{"CPU cores", fmt.Sprint(float64(settings.GetCpuMillicores()) / 1000)},
 			{"Memory", humanize.IBytes(uint64(settings.GetMemoryBytes()))},
+			{"Port", formatPort(settings.GetPort())},
 			{"Protocol", settings.GetProtocol()},
 			{"App connections", settings.GetAppConnections()},
 			{"Boot timeout", settings.GetBootTimeout().AsDuration()},
@@ -96,4 +99,11 @@ func listSuspensionRows(suspension *cirrusv1.Suspension) []row {
 		rows = append(rows, row{"Kept connection", address})
 	}
 	return rows
+}
+
+func formatPort(port int32) string {
+	if port == 0 {
+		return "default"
+	}
+	return fmt.Sprint(port)
 }
