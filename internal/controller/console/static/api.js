@@ -5,7 +5,7 @@
  * @typedef {{project: string, name: string, url: string, traffic: {revision: string, percent: number}[], state: string, deployTime: string, instanceCount?: number, leaseCount?: number}} Service
  * @typedef {{id: string, revision: string, host: string, state: string, leaseCount?: number, startTime: string}} Instance
  * @typedef {{id: string, revision?: string, instance?: string, owner: string, startTime: string, deadline: string}} Lease
- * @typedef {{revision: string, createTime: string, command: string[], trafficPercent?: number, previewUrl?: string}} Revision
+ * @typedef {{revision: string, createTime: string, command?: string[], image?: string, trafficPercent?: number, previewUrl?: string}} Revision
  * @typedef {{time: string, latencyMillis?: number}} WakeSample
  * @typedef {{requestCount?: string, wakeCount?: string, instanceSeconds?: number, wakeSamples?: WakeSample[]}} Usage
  * @typedef {{name: string, role: string, state: string, draining?: boolean, leader?: boolean, zone?: string, version?: string, address?: string, homeShardCount?: number, replicaShardCount?: number}} ClusterNode
