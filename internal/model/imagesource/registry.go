@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/netip"
 
 	"github.com/google/go-containerregistry/pkg/authn"
 	"github.com/google/go-containerregistry/pkg/name"
@@ -22,7 +23,7 @@ type registryRepository struct {
 
 // openRemote resolves a tag once. All further requests name digests.
 func openRemote(ctx context.Context, text string) (*Image, error) {
-	reference, err := name.ParseReference(text)
+	reference, err := parseReference(text)
 	if err != nil {
 		return nil, errors.New("it is neither of the form [REGISTRY/]NAME[:TAG][@DIGEST] nor a path that starts with . or /")
 	}
@@ -50,6 +51,18 @@ func openRemote(ctx context.Context, text string) (*Image, error) {
 		image.Reference += "@" + descriptor.Digest.String()
 	}
 	return image, nil
+}
+
+// parseReference allows plain HTTP for every loopback address, as Docker does. The library knows only 127.0.0.1.
+func parseReference(text string) (name.Reference, error) {
+	reference, err := name.ParseReference(text)
+	if err != nil {
+		return nil, err
+	}
+	if address, err := netip.ParseAddrPort(reference.Context().RegistryStr()); err == nil && address.Addr().IsLoopback() {
+		return name.ParseReference(text, name.Insecure)
+	}
+	return reference, nil
 }
 
 func (r registryRepository) openManifest(ctx context.Context, digest v1.Hash) (io.ReadCloser, error) {
