@@ -71,7 +71,11 @@ func TestImagesWaitForTheEndOfARollingUpgrade(t *testing.T) {
 	require.Error(t, site.controllers[2].wait())
 	require.Contains(t, readFile(t, site.controllers[2].dataDir+".log"), "the store has format version 2")
 	restartAs(host, released)
-	harness.WaitUntil(t, "the host is refused", func() bool { return strings.Contains(readFile(t, host.dataDir+".log"), "upgrade it") })
+	harness.WaitUntil(t, "the host is refused", func() bool {
+		logs := readFile(t, site.controllers[0].dataDir+".log") + readFile(t, site.controllers[1].dataDir+".log")
+		return strings.Contains(logs, "host host-0 cannot run the services of this cluster")
+	})
+	host.waitForProblem("starting")
 }
 
 func TestImagesInABucketAreCollectedBackedUpAndRestored(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
@@ -22,6 +23,9 @@ import (
 
 // maxRegistrationBytes bounds a node's description of itself, which every node receives.
 const maxRegistrationBytes = 2048
+
+// outdatedHostWarnings reports a refusal that the host itself does not log.
+var outdatedHostWarnings = rate.Sometimes{Interval: 10 * time.Second}
 
 // Renew implements membershipv1connect.MembershipServiceHandler. It writes to
 // the store only when the node's state changes.
@@ -46,8 +50,9 @@ func (s *Service) Renew(ctx context.Context, message *connect.Request[membership
 	}
 	formatVersion := s.store.Cluster.Get(store.SingletonKey).GetFormatVersion()
 	if request.Role == membership.RoleHost && max(request.StoreFormatVersion, store.InitialFormatVersion) < formatVersion {
-		return nil, connect.NewError(connect.CodeFailedPrecondition,
-			fmt.Errorf("host %s cannot run the services of this cluster, whose store has format version %d; upgrade it", request.Name, formatVersion))
+		err := fmt.Errorf("host %s cannot run the services of this cluster, whose store has format version %d; upgrade it", request.Name, formatVersion)
+		outdatedHostWarnings.Do(func() { slog.Warn("refusing a host of an earlier release", "error", err) })
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	// The heartbeat precedes the read, so that a slow store makes no node look silent.
 	s.heartbeats.recordHeartbeat(request.BuildHeartbeat(), time.Now())
