@@ -75,7 +75,7 @@ func TestImagesWaitForTheEndOfARollingUpgrade(t *testing.T) {
 		logs := readFile(t, site.controllers[0].dataDir+".log") + readFile(t, site.controllers[1].dataDir+".log")
 		return strings.Contains(logs, "host host-0 cannot run the services of this cluster")
 	})
-	host.waitForProblem("starting")
+	host.waitForProblem("waiting for a controller")
 }
 
 func TestImagesInABucketAreCollectedBackedUpAndRestored(t *testing.T) {
