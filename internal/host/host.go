@@ -203,9 +203,7 @@ func (h *host) openStorage(ctx context.Context, dataKey *seal.Key) (err error) {
 	if h.logs, err = logs.Open(filepath.Join(h.config.DataDir, "logs")); err != nil {
 		return err
 	}
-	if h.telemetry, err = telemetry.Open(h.config.DataDir); err != nil {
-		return err
-	}
+	h.telemetry = telemetry.Open(h.config.DataDir)
 	if h.suspensions, err = h.newSuspensionManager(); err != nil {
 		return err
 	}

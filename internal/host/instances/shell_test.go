@@ -61,8 +61,7 @@ func newTestShell(t testing.TB, fake *fakedriver.Driver) *Shell {
 	store, storeError := snapshots.Open(snapshots.Config{Directory: t.TempDir(), Verifier: fake, DataKey: dataKey})
 	artifacts, artifactsError := dircache.Open(t.TempDir())
 	logStore, logsError := logs.Open(t.TempDir())
-	recorder, recorderError := telemetry.Open(t.TempDir())
-	require.NoError(t, errors.Join(storeError, artifactsError, logsError, recorderError))
+	require.NoError(t, errors.Join(storeError, artifactsError, logsError))
 	records, start := catalog.New("host"), time.Now()
 	suspensions := suspension.New(suspension.Config{
 		HostName: "host", Driver: fake, Catalog: records, ReadClock: func() time.Duration { return time.Since(start) },
@@ -76,7 +75,7 @@ func newTestShell(t testing.TB, fake *fakedriver.Driver) *Shell {
 		}),
 		ReadClock:   func() time.Duration { return time.Since(start) },
 		Suspensions: suspensions,
-		Telemetry:   recorder.Recorder,
+		Telemetry:   telemetry.Open(t.TempDir()).Recorder,
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() {

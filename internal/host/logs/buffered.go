@@ -11,14 +11,8 @@ import (
 // Readers and followers do not wait for a write.
 type BufferedStore struct{ *Store }
 
-// OpenBuffered is Open for a BufferedStore.
-func OpenBuffered(directory string) (BufferedStore, error) {
-	store, err := Open(directory)
-	if err == nil {
-		store.isBuffered = true
-	}
-	return BufferedStore{store}, err
-}
+// OpenBuffered returns the store under directory. The caller creates BufferedStore.GetDirectory before a write.
+func OpenBuffered(directory string) BufferedStore { return BufferedStore{newStore(directory, true)} }
 
 // AppendAndCopy adds an entry with the current time, and appends its encoding to copies.
 // source contains no space, and text is valid UTF-8 without a line feed.

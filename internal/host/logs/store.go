@@ -61,22 +61,26 @@ type Store struct {
 
 // Open returns the store under directory, which it creates if needed.
 func Open(directory string) (*Store, error) {
-	directory = filepath.Join(directory, formatDirectory)
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := os.MkdirAll(filepath.Join(directory, formatDirectory), 0o700); err != nil {
 		return nil, fmt.Errorf("open log store: %w", err)
 	}
+	return newStore(directory, false), nil
+}
+
+func newStore(directory string, isBuffered bool) *Store {
 	store := &Store{
-		directory:   directory,
+		directory:   filepath.Join(directory, formatDirectory),
+		isBuffered:  isBuffered,
 		warnings:    rate.Sometimes{Interval: time.Minute},
 		gaps:        map[naming.ServiceIdentity]gap{},
 		unwritten:   map[naming.ServiceIdentity]*buffer{},
 		deleteTimes: map[naming.ServiceIdentity]time.Time{},
 		followers:   map[naming.ServiceIdentity][]*Follower{},
 	}
-	if err := store.loadGaps(filepath.Dir(directory)); err != nil {
+	if err := store.loadGaps(directory); err != nil {
 		slog.Warn("the previous process's counts of dropped lines are lost", "error", err)
 	}
-	return store, nil
+	return store
 }
 
 func (s *Store) formatPath(service naming.ServiceIdentity, suffix string) string {

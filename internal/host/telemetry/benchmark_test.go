@@ -27,7 +27,7 @@ func readCPUTime(b *testing.B) time.Duration {
 func BenchmarkRequest(b *testing.B) {
 	for _, load := range []struct{ serviceCount, rate int }{{3, 10}, {100, 1}, {100, 10}, {1, 10_000}} {
 		b.Run(fmt.Sprintf("services=%d/rate=%d", load.serviceCount, load.rate), func(b *testing.B) {
-			store, head := openStore(b, b.TempDir()), []byte(benchmarkHead)
+			store, head := Open(b.TempDir()), []byte(benchmarkHead)
 			sources := make([]Source, load.serviceCount)
 			for index := range sources {
 				sources[index] = Source{naming.FormatIdentity("service", uint64(index+1)), 1}

@@ -58,14 +58,11 @@ type Store struct {
 }
 
 // Open returns the store in a host's data directory, with what the previous process has flushed.
-func Open(dataDirectory string) (*Store, error) {
-	requestLog, err := logs.OpenBuffered(filepath.Join(dataDirectory, "requests"))
-	if err != nil {
-		return nil, err
-	}
+// It works without a writable disk, on which it loses counts and reports that.
+func Open(dataDirectory string) *Store {
 	directory := filepath.Join(dataDirectory, "metrics")
 	s := &Store{
-		Recorder:      newRecorder(requestLog),
+		Recorder:      newRecorder(logs.OpenBuffered(filepath.Join(dataDirectory, "requests"))),
 		warnings:      rate.Sometimes{Interval: time.Minute},
 		writeAheadLog: writeAheadLog{path: filepath.Join(directory, "wal-v1"), checkpointID: newCheckpointID()},
 		history:       history{filepath.Join(directory, "v1")},
@@ -73,10 +70,10 @@ func Open(dataDirectory string) (*Store, error) {
 	}
 	s.warnIfFailed(errors.Join(s.createDirectories(), s.replayWriteAheadLog()))
 	s.writeCheckpoint()
-	return s, nil
+	return s
 }
 
-// createDirectories is repeated before writes, so that a host can start on a full disk.
+// createDirectories is repeated before writes, since the disk may have been full at the start.
 func (s *Store) createDirectories() error {
 	return errors.Join(atomicfile.MkdirAll(s.history.directory, 0o700), atomicfile.MkdirAll(s.requestLog.GetDirectory(), 0o700))
 }

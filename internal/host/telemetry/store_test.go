@@ -20,15 +20,10 @@ import (
 	"cirrus.example/cirrus/internal/model/naming"
 	"cirrus.example/cirrus/internal/model/requestlog"
 	"cirrus.example/cirrus/internal/model/retention"
+	"cirrus.example/cirrus/test/harness/smalldisk"
 )
 
 var webSource = Source{Service: "1f_web", Revision: 1}
-
-func openStore(t testing.TB, directory string) *Store {
-	store, err := Open(directory)
-	require.NoError(t, err)
-	return store
-}
 
 func flushAndCheckpoint(store *Store) {
 	store.Flush()
@@ -71,7 +66,7 @@ func requireTotal(t *testing.T, store *Store, expectedCount int) {
 func TestRunStoresWithinTheFlushIntervalAndKeepsNothingOfADormantService(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		directory := t.TempDir()
-		store := openStore(t, directory)
+		store := Open(directory)
 		go store.Run(t.Context())
 		endFirst, endSecond := store.TrackInstance(webSource), store.TrackInstance(webSource)
 		store.CountWake(webSource, metrics.WakeBoot, time.Second)
@@ -96,7 +91,7 @@ func TestRunStoresWithinTheFlushIntervalAndKeepsNothingOfADormantService(t *test
 		require.Empty(t, store.instances)
 		require.Empty(t, store.flushed)
 
-		restarted := openStore(t, crashedDirectory)
+		restarted := Open(crashedDirectory)
 		sum, _ := readSum(t, restarted, time.Hour)
 		require.EqualValues(t, 8000, sum.InstanceMillis)
 		require.EqualValues(t, 2, sum.PeakInstanceCount)
@@ -146,7 +141,7 @@ func TestDamageLosesOneRecordAndIsReportedForItsPeriod(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				store := openStore(t, t.TempDir())
+				store := Open(t.TempDir())
 				storeResponse := func() {
 					store.CountResponse(webSource, 200, time.Millisecond)
 					flushAndCheckpoint(store)
@@ -174,7 +169,7 @@ func TestDamageLosesOneRecordAndIsReportedForItsPeriod(t *testing.T) {
 
 func TestFailedWriteBecomesAGap(t *testing.T) {
 	directory := t.TempDir()
-	store := openStore(t, directory)
+	store := Open(directory)
 	path := store.history.formatPath(webSource.Service)
 	require.NoError(t, os.Symlink("missing/file", path))
 	store.CountResponse(webSource, 200, time.Millisecond)
@@ -182,7 +177,20 @@ func TestFailedWriteBecomesAGap(t *testing.T) {
 	requireResponseCount(t, store, time.Hour, 0, true)
 	require.NoError(t, os.Remove(path))
 	store.Flush()
-	requireResponseCount(t, openStore(t, directory), time.Hour, 0, true)
+	requireResponseCount(t, Open(directory), time.Hour, 0, true)
+}
+
+func TestStoreOpensOnAFullDisk(t *testing.T) {
+	directory := t.TempDir()
+	fillDisk := smalldisk.Mount(t, directory, 1<<20)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "other"), []byte("other"), 0o600))
+	fillDisk()
+	store := Open(directory)
+	store.CountResponse(webSource, 200, time.Millisecond)
+	store.Flush()
+	requireResponseCount(t, store, time.Hour, 1, false)
+	store.writeCheckpoint()
+	requireResponseCount(t, store, time.Hour, 0, true)
 }
 
 func TestCrashDuringACheckpointRepeatsNothing(t *testing.T) {
@@ -195,7 +203,7 @@ func TestCrashDuringACheckpointRepeatsNothing(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()
-			store := openStore(t, directory)
+			store := Open(directory)
 			for round := range roundCount { // The lines exceed one buffer, so some are written early.
 				for range roundLength {
 					store.CountResponse(webSource, 200, time.Millisecond)
@@ -210,7 +218,7 @@ func TestCrashDuringACheckpointRepeatsNothing(t *testing.T) {
 			interruptCheckpoint(store)
 			require.NoError(t, os.WriteFile(store.writeAheadLog.path, append(logged, "m1:torn"...), 0o600))
 			for range 2 {
-				restarted := openStore(t, directory)
+				restarted := Open(directory)
 				requireResponseCount(t, restarted, time.Hour, roundCount*roundLength, false)
 				requireTotal(t, restarted, roundCount*roundLength)
 				require.Len(t, readRequestLog(t, restarted), roundCount*roundLength)
@@ -220,7 +228,7 @@ func TestCrashDuringACheckpointRepeatsNothing(t *testing.T) {
 }
 
 func TestReaderSeesEachResponseOnceDuringFlushes(t *testing.T) {
-	store := openStore(t, t.TempDir())
+	store := Open(t.TempDir())
 	done := make(chan struct{})
 	var flusher sync.WaitGroup
 	flusher.Go(func() {
@@ -243,7 +251,7 @@ func TestReaderSeesEachResponseOnceDuringFlushes(t *testing.T) {
 
 func TestDeletedAndExpiredServicesHaveNoFiles(t *testing.T) {
 	directory := t.TempDir()
-	store := openStore(t, directory)
+	store := Open(directory)
 	recordRequests := func(services ...naming.ServiceIdentity) {
 		for _, service := range services {
 			store.CountResponse(Source{service, 1}, 200, time.Millisecond)
@@ -269,7 +277,7 @@ func TestDeletedAndExpiredServicesHaveNoFiles(t *testing.T) {
 func TestStoredFormatOpens(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/v1")))
-	store := openStore(t, directory)
+	store := Open(directory)
 	sum, hasGap := readSum(t, store, time.Since(time.Unix(1, 0)))
 	assert.False(t, hasGap)
 	assert.Equal(t, []uint64{0, 1, 0, 0, 1}, sum.Responses)
