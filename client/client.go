@@ -49,6 +49,7 @@ type Client struct {
 	cirrusv1connect.CirrusServiceClient
 	cirrusv1connect.MetricsServiceClient
 	cirrusv1connect.AdminServiceClient
+	cirrusv1connect.EventServiceClient
 	// OnRetry, if set before the first call, receives each distinct error after which Retry repeats a call.
 	OnRetry func(error)
 
@@ -83,6 +84,7 @@ func New(config Config) (*Client, error) {
 		CirrusServiceClient:  cirrusv1connect.NewCirrusServiceClient(transport, baseURL),
 		MetricsServiceClient: cirrusv1connect.NewMetricsServiceClient(transport, baseURL),
 		AdminServiceClient:   cirrusv1connect.NewAdminServiceClient(transport, baseURL),
+		EventServiceClient:   cirrusv1connect.NewEventServiceClient(transport, baseURL),
 		transport:            transport,
 	}, nil
 }

@@ -15,7 +15,7 @@ var helpSections = []struct {
 }{
 	{"Deploy services:", []string{"deploy", "update", "restart", "traffic", "rollback", "preview", "delete", "domain"}},
 	{"Inspect services:", []string{"services", "status", "revisions", "metrics", "leases", "logs", "usage", "domains", "bases"}},
-	{"Administer a cluster:", []string{"nodes", "node", "projects", "project", "tokens", "token", "base", "backup"}},
+	{"Administer a cluster:", []string{"nodes", "node", "events", "projects", "project", "tokens", "token", "base", "backup"}},
 	{"Run nodes:", []string{"dev", "init", "join", "controller", "router", "host", "restore", "recover"}},
 }
 

@@ -22,6 +22,7 @@ import (
 	"cirrus.example/cirrus/internal/controller/console"
 	"cirrus.example/cirrus/internal/controller/deploy"
 	"cirrus.example/cirrus/internal/controller/domains"
+	"cirrus.example/cirrus/internal/controller/events"
 	"cirrus.example/cirrus/internal/controller/feed"
 	"cirrus.example/cirrus/internal/controller/hostpool"
 	"cirrus.example/cirrus/internal/controller/nodes"
@@ -103,7 +104,10 @@ func (c *controller) registerHandlers(parts *publicapi.Server) []func(context.Co
 	c.registerGauge("feed_subscribers", "Hosts and routers that follow this controller.", hub.CountSubscribers)
 	c.registerGauge("incomplete_artifacts", "Artifacts that the last repair could not complete on this disk.", parts.Repository.CountIncomplete)
 	c.registerGauge("store_revision", "Store revision that this controller has applied.", func() int { return int(parts.Store.GetRevision()) })
+	c.metrics.MustRegister(nodeCollector{parts.Store})
 	return []func(context.Context) error{
+		(&events.ControllerWatcher{Store: parts.Store, Member: c.member}).Run,
+		func(ctx context.Context) error { return events.RunTrimming(ctx, parts.Store) },
 		hub.Run, parts.Announcer.Run, parts.Barrier.Run, parts.Members.Run, parts.Repository.Run, parts.Domains.MigrateDomainLists,
 		func(ctx context.Context) error { return c.runTombstoneExpiry(ctx, parts) },
 	}

@@ -63,7 +63,8 @@ func runOnce(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	c := &controller{config: config, credentials: secrets, metrics: prometheus.NewRegistry()}
+	c := &controller{config: config, credentials: secrets, metrics: config.NewRegistry()}
+	c.registerAPICertificate()
 	clusterListener, err := net.Listen("tcp", config.ClusterListen)
 	if err != nil {
 		return fmt.Errorf("--cluster-listen: %w", err)

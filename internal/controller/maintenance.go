@@ -45,6 +45,8 @@ func (c *controller) startStoreMaintenance(ctx context.Context, group *errgroup.
 		MaxStoreBytes:    cmp.Or(c.config.MaxStoreBytes, quorum.DefaultMaxStoreBytes),
 		MinFreeDiskBytes: min(c.config.ReservedDiskBytes, minFreeDiskBytes),
 	}
+	c.registerGauge("store_bytes", "Size of the store's records and recent history.", func() int { return int(server.GetStoreSize()) })
+	c.registerGauge("store_max_bytes", "Size above which the store refuses deploys.", func() int { return int(limits.MaxStoreBytes) })
 	s.LimitGrowth(func() error { return server.CheckSpace(limits) })
 	group.Go(func() error { return server.CompactWhileFull(ctx, limits) })
 	group.Go(func() error { return server.MonitorDatabase(ctx) })

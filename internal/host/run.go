@@ -13,7 +13,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	clusterclient "cirrus.example/cirrus/internal/cluster/client"
@@ -56,7 +55,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	h := &host{
 		config:      config,
 		processID:   rand.Uint64(),
-		metrics:     prometheus.NewRegistry(),
+		metrics:     config.NewRegistry(),
 		controllers: clusterclient.NewForNode(config.Config),
 	}
 	if h.clusterListener, err = net.Listen("tcp", config.ClusterListen); err != nil {

@@ -88,7 +88,7 @@ func Run(ctx context.Context, config Config) error {
 
 	r := &router{
 		config:       config,
-		metrics:      prometheus.NewRegistry(),
+		metrics:      config.NewRegistry(),
 		controllers:  clusterclient.NewForNode(config.Config),
 		tableLoaded:  make(chan struct{}),
 		statusSignal: make(chan struct{}, 1),
@@ -102,6 +102,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer r.certificates.Close()
+	for path, getExpiry := range r.certificates.ListFileExpiries() {
+		r.metrics.MustRegister(node.NewFileExpiryMetric(path, getExpiry))
+	}
 	r.hostClients, r.refusals = &hostClients{identity: config.Identity}, refusals.NewCollector(r.metrics)
 	r.domains = &domainChecker{table: &r.table, hosts: r.hostClients}
 	r.certificates.RefreshDomain = r.domains.refreshDomain

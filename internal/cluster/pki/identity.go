@@ -8,6 +8,7 @@ import (
 	"crypto"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"cirrus.example/cirrus/internal/util/atomicfile"
 	"cirrus.example/cirrus/internal/util/checkedfile"
@@ -79,9 +81,10 @@ func KeyPairPath(dataDir string) string { return filepath.Join(dataDir, "tls", "
 // Identity is a node's key pair and the authority that it trusts.
 type Identity struct {
 	Peer
-	dataDir string
-	roots   *x509.CertPool
-	keyPair atomic.Pointer[tls.Certificate]
+	dataDir   string
+	roots     *x509.CertPool
+	authority *x509.Certificate
+	keyPair   atomic.Pointer[tls.Certificate]
 	// revocations maps the name of a node to the last Peer.JoinTime that is revoked.
 	revocations sync.Map
 }
@@ -107,11 +110,16 @@ func Load(dataDir string) (*Identity, error) {
 	if !roots.AppendCertsFromPEM(authorityPEM) {
 		return nil, fmt.Errorf("%s contains no PEM certificate", AuthorityCertificatePath(dataDir))
 	}
+	block, _ := pem.Decode(authorityPEM)
+	authority, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil, fmt.Errorf("parse %s: %w", AuthorityCertificatePath(dataDir), err)
+	}
 	keyPair, err := readKeyPair(KeyPairPath(dataDir), KeyPairPath(dataDir))
 	if err != nil {
 		return nil, fmt.Errorf("load node credentials: %w", err)
 	}
-	identity := &Identity{Peer: parsePeer(keyPair.Leaf), dataDir: dataDir, roots: roots}
+	identity := &Identity{Peer: parsePeer(keyPair.Leaf), dataDir: dataDir, roots: roots, authority: authority}
 	identity.keyPair.Store(&keyPair)
 	return identity, nil
 }
@@ -120,6 +128,9 @@ func Load(dataDir string) (*Identity, error) {
 func (i *Identity) Certificate() *x509.Certificate {
 	return i.keyPair.Load().Leaf
 }
+
+// GetAuthorityExpiry returns when the trusted authority's certificate expires.
+func (i *Identity) GetAuthorityExpiry() time.Time { return i.authority.NotAfter }
 
 // Replace stores a renewed key pair. Configurations returned earlier use it
 // for new handshakes, also if the write fails.

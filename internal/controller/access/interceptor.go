@@ -5,8 +5,12 @@ import (
 
 	"connectrpc.com/connect"
 
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/internal/controller/store"
 )
+
+// initialTokenID names the token in the data directory in events.
+const initialTokenID = "initial"
 
 // NewInterceptor returns an interceptor for handlers behind RequireScope. It checks the token again after
 // the request's message, which a client can delay, and makes each commit of the handler conditional on the token.
@@ -18,8 +22,9 @@ func (m *Manager) NewInterceptor() connect.Interceptor {
 func (m *Manager) guardCommits(ctx context.Context) context.Context {
 	id := GetPrincipal(ctx).tokenID
 	if id == "" {
-		return ctx
+		return store.WithCallerToken(ctx, &cirrusv1.Token{Id: initialTokenID})
 	}
+	ctx = store.WithCallerToken(ctx, &cirrusv1.Token{Id: id, Description: m.store.Tokens.Get(id).GetToken().GetDescription()})
 	return store.WithCommitGuard(ctx, func(txn *store.Transaction) error {
 		record := m.store.Tokens.Get(id)
 		m.store.Tokens.Expect(txn, id, record.GetStoreRevision())

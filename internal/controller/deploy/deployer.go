@@ -23,6 +23,7 @@ import (
 	"cirrus.example/cirrus/internal/cluster/seal"
 	"cirrus.example/cirrus/internal/controller/artifacts"
 	"cirrus.example/cirrus/internal/controller/catalog"
+	"cirrus.example/cirrus/internal/controller/events"
 	"cirrus.example/cirrus/internal/controller/hostpool"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
 	"cirrus.example/cirrus/internal/controller/store"
@@ -157,6 +158,7 @@ func (d *Deployer) commitChange(ctx context.Context, a *attempt, request idempot
 	}
 	a.record.Generation = 0
 	s.Services.Put(a.txn, key, a.record)
+	s.ServiceEvents.Append(a.txn, events.DescribeServiceChange(request, a.record, naming.Revision(operation.Revision)))
 	return operation.Revision, d.runStep(a.progress, StepCommit, "committing the change", func() error {
 		_, err := a.txn.Commit(ctx)
 		if errors.Is(err, store.ErrUnavailable) {

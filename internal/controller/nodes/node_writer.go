@@ -5,6 +5,7 @@ import (
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	clusterclient "cirrus.example/cirrus/internal/cluster/client"
+	"cirrus.example/cirrus/internal/controller/events"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/membership"
 	"cirrus.example/cirrus/internal/membership/wire"
@@ -91,6 +92,7 @@ func (w *nodeWriter) putRecord(txn *store.Transaction, record membership.Record)
 	}
 	w.store.Nodes.Expect(txn, record.Name, record.Revision)
 	w.store.Nodes.Put(txn, record.Name, wire.EncodeRecord(record))
+	events.RecordNodeChange(w.store, txn, wire.DecodeRecord(w.store.Nodes.Get(record.Name)), record)
 	if previous := w.store.Nodes.Get(record.Name); record.State == membership.Removed && previous.GetState() != clusterv1.NodeState_NODE_STATE_REMOVED {
 		txn.RevokeNode(wire.DecodePeer(clusterclient.BuildEndpoint(wire.EncodeRecord(record))))
 	}

@@ -49,6 +49,9 @@ func (s *Server) GetMetrics(ctx context.Context, request *cirrusv1.GetMetricsReq
 		func(ctx context.Context, _ string, client hostpool.Client) (*telemetryv1.ReadHistoryResponse, error) {
 			return getMessage(client.ReadHistory(ctx, connect.NewRequest(hostRequest)))
 		})
+	for host, history := range histories {
+		history.HasGap = history.HasGap || s.Store.LostDisks.Get(host).GetTimeUnixMillis() > startTime.UnixMilli()
+	}
 	response := query.MergeHistories(histories)
 	response.UnreachableHosts = unreachable
 	return response, nil

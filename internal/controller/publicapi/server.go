@@ -69,6 +69,8 @@ func (s *Server) Register(mux *http.ServeMux) {
 	mux.Handle("GET /v1/metrics", s.wrapHandler(http.HandlerFunc(s.serveScrape), access.UserScopes...))
 	path, handler = cirrusv1connect.NewAdminServiceHandler(s, options)
 	mux.Handle(path, s.wrapHandler(handler, access.ScopeAdmin))
+	path, handler = cirrusv1connect.NewEventServiceHandler(s, options)
+	mux.Handle(path, s.wrapHandler(handler, access.ScopeAdmin))
 	path, handler = cirrusv1connect.NewJoinServiceHandler(s, options)
 	mux.Handle(path, s.wrapHandler(handler, access.JoinScopes...))
 }

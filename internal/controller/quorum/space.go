@@ -32,9 +32,12 @@ type SpaceLimits struct {
 	MinFreeDiskBytes uint64
 }
 
+// GetStoreSize returns the size that SpaceLimits.MaxStoreBytes limits.
+func (s *Server) GetStoreSize() uint64 { return uint64(s.etcd.Server.Backend().SizeInUse()) }
+
 // CheckSpace returns an error if the store is full.
 func (s *Server) CheckSpace(limits SpaceLimits) error {
-	if size := uint64(s.etcd.Server.Backend().SizeInUse()); size > limits.MaxStoreBytes {
+	if size := s.GetStoreSize(); size > limits.MaxStoreBytes {
 		return fmt.Errorf("it has %s, above the maximum of %s; delete services to free space", humanize.IBytes(size), humanize.IBytes(limits.MaxStoreBytes))
 	}
 	var usage unix.Statfs_t

@@ -56,6 +56,9 @@ type Store struct {
 	Controllers *Table[*controllerv1.ControllerRecord]
 
 	UnverifiedStarts *Table[*controllerv1.UnverifiedStartRecord]
+	LostDisks        *Table[*controllerv1.LostDiskRecord]
+
+	ServiceEvents, NodeEvents EventTable
 
 	Specs        *SpecTable
 	Operations   *DiskTable[*controllerv1.OperationLog]
@@ -116,6 +119,9 @@ func (s *Store) defineTables() {
 	s.Usage = newEncodedTable[*controllerv1.UsageRecord](s, "usage")
 	s.Controllers = newTable[*controllerv1.ControllerRecord](s, "controllers")
 	s.UnverifiedStarts = newTable[*controllerv1.UnverifiedStartRecord](s, "unverified-starts")
+	s.LostDisks = newTable[*controllerv1.LostDiskRecord](s, "lost-disks")
+	s.ServiceEvents = EventTable{newDiskTable[*controllerv1.EventRecord](s, "service-events-v1")}
+	s.NodeEvents = EventTable{newDiskTable[*controllerv1.EventRecord](s, "node-events-v1")}
 	s.Specs = &SpecTable{blocks: newDiskTable[*controllerv1.SpecBlock](s, "specs-v2"), unpacked: newDiskTable[*controllerv1.RevisionSpec](s, "specs")}
 	s.Operations = newDiskTable[*controllerv1.OperationLog](s, "operations")
 	s.UsageCursors = newDiskTable[*controllerv1.UsageCursor](s, "usage-cursors")

@@ -37,6 +37,8 @@ type Transaction struct {
 	// specWrites, by block key, are added to conditions and writes by Commit, which also sets addsSpec.
 	specWrites map[string][]specWrite
 	addsSpec   bool
+	// events are added to writes by Commit.
+	events []pendingEvent
 	// isMigration exempts the transaction from LimitGrowth.
 	isMigration bool
 	err         error
@@ -50,7 +52,7 @@ func (s *Store) Begin() *Transaction {
 // Commit returns the store revision of the writes. After nil and after
 // ErrConflict, the mirror has reached the returned revision.
 func (t *Transaction) Commit(ctx context.Context) (int64, error) {
-	if t.err != nil {
+	if t.putEvents(ctx); t.err != nil {
 		return 0, t.err
 	}
 	if err := t.applyCommitGuard(ctx); err != nil {

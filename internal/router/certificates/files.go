@@ -54,3 +54,12 @@ func (f *keyPairFile) loadLocked(now time.Time) error {
 	f.certificate = &certificate
 	return nil
 }
+
+// ListFileExpiries returns, by path, a function for the current expiry of each certificate file.
+func (s *Store) ListFileExpiries() map[string]func() time.Time {
+	expiries := map[string]func() time.Time{}
+	for _, file := range s.files {
+		expiries[file.certificatePath] = func() time.Time { return file.getCertificate(time.Now()).Leaf.NotAfter }
+	}
+	return expiries
+}
