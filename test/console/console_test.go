@@ -2,10 +2,6 @@
 package console
 
 import (
-	"context"
-	"fmt"
-	"os"
-	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -18,39 +14,12 @@ import (
 	"cirrus.example/cirrus/bench/workload"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/test/harness"
-	"cirrus.example/cirrus/test/harness/chromium"
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-type browser struct {
-	t   *testing.T
-	ctx context.Context
-}
-
-func (b browser) run(actions ...chromedp.Action[chromedp.Void]) {
-	b.t.Helper()
-	require.NoError(b.t, chromedp.Do(b.ctx, actions...))
-}
-
-func (b browser) waitForText(selector, text string) {
-	b.t.Helper()
-	harness.WaitUntil(b.t, fmt.Sprintf("%s shows %q", selector, text), func() bool {
-		isShown, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool](fmt.Sprintf("[...document.querySelectorAll(%q)].some(element => element.textContent.includes(%q))", selector, text)))
-		require.NoError(b.t, err)
-		return isShown
-	})
-}
-
-func (b browser) saveScreenshot(name string) {
-	if directory := os.Getenv("CIRRUS_SCREENSHOT_DIRECTORY"); directory != "" {
-		image, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
-		require.NoError(b.t, err)
-		require.NoError(b.t, os.WriteFile(filepath.Join(directory, name+".png"), image, 0o644))
-	}
-}
-
 func TestConsoleFollowsTheCluster(t *testing.T) {
+	t.Parallel()
 	const markup = "<b>argument</b>"
 	cluster := harness.StartCluster(t, harness.Options{})
 	digest, err := cluster.API.UploadDirectory(t.Context(), "", harness.BuildTestApp(t), nil)
@@ -63,7 +32,7 @@ func TestConsoleFollowsTheCluster(t *testing.T) {
 		cluster.WaitUntilAsleep(t, "chat")
 	}
 
-	page, file := browser{t, chromium.Start(t)}, cluster.ReadClusterFile()
+	page, file := startBrowser(t), cluster.ReadClusterFile()
 	page.run(chromedp.Navigate(file.APIURL), chromedp.SendKeys("input[type=password]", "incorrect\r"))
 	page.waitForText("#error", "token")
 	page.saveScreenshot("sign-in")
@@ -77,18 +46,21 @@ func TestConsoleFollowsTheCluster(t *testing.T) {
 
 	page.run(chromedp.Click(`//a[text()="chat"]`))
 	page.waitForText(".figures", "asleep")
-	page.waitForText("td", markup)
 	stream, err := harness.OpenEventStream(cluster.NewHTTPClient("router-1"), "chat", "stream", 2, time.Hour)
 	require.NoError(t, err)
 	page.waitForText(".figures", "awake")
 	page.waitForText("td", "router-1")
-	page.waitForText("svg", "Last 13")
+	page.waitForText("figcaption", "Last 13")
 	page.saveScreenshot("service")
 	stream.Close()
 	page.waitForText(".figures", "asleep")
+	page.run(chromedp.Click(`//a[text()="Revisions"]`))
+	page.waitForText("td", markup)
 
-	_, err = chromedp.Run(page.ctx, chromedp.Evaluate[bool]("history.back(), true"))
-	require.NoError(t, err)
+	evaluate[bool](page, "history.go(-2), true")
+	page.waitForText(".toolbar", "1–1 of 1")
+	require.Equal(t, "#/?q=HAT", evaluate[string](page, "location.hash"))
+	page.run(chromedp.Reload())
 	page.waitForText(".toolbar", "1–1 of 1")
 
 	page.run(chromedp.Click(`//a[text()="Usage"]`))
@@ -99,19 +71,23 @@ func TestConsoleFollowsTheCluster(t *testing.T) {
 	page.saveScreenshot("nodes")
 	page.run(chromedp.SendKeys("input[type=search]", "HOST-2"))
 	page.waitForText("tbody tr:only-child", "host-2")
+	page.run(chromedp.Click(`//a[text()="Events"]`))
+	page.waitForText("td", "default/chat")
+	page.saveScreenshot("events")
+	page.run(chromedp.SendKeys("input[type=search]", "host-2"))
+	page.waitForText("tbody tr:first-child", "joined")
 	page.run(chromedp.Click(`//button[text()="Sign out"]`), chromedp.Reload())
 	page.waitForText("h1", "Sign in")
 }
 
 func TestConsoleShowsNoStateThatItCannotConfirm(t *testing.T) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Hosts: 1})
 	cluster.DeployTestApp(t, "chat", "--idle-timeout", "10ms")
-	page, file := browser{t, chromium.Start(t)}, cluster.ReadClusterFile()
+	page, file := startBrowser(t), cluster.ReadClusterFile()
 	page.run(chromedp.Navigate(file.APIURL+"#/services/default/chat"), chromedp.SendKeys("input[type=password]", file.Token+"\r"))
 	requireNoText := func(text string) {
-		shown, err := chromedp.Run(page.ctx, chromedp.Evaluate[string](`document.querySelector("main").textContent`))
-		require.NoError(t, err)
-		require.NotContains(t, shown, text)
+		require.NotContains(t, evaluate[string](page, `document.querySelector("main").textContent`), text)
 	}
 	for _, step := range []struct {
 		role                   pki.Role
@@ -122,6 +98,12 @@ func TestConsoleShowsNoStateThatItCannotConfirm(t *testing.T) {
 		cluster.SignalNode(name, syscall.SIGSTOP)
 		page.waitForText(step.selector, step.expectedText)
 		requireNoText("uses no memory")
+		requireNoText("asleep")
+		if step.role == pki.RoleController {
+			page.waitForText("#error", "Stale: last updated at")
+			page.waitForText(".stale", "No instances at the last update")
+			page.saveScreenshot("stale")
+		}
 		cluster.SignalNode(name, syscall.SIGCONT)
 	}
 	page.waitForText("main", "uses no memory")

@@ -1,5 +1,8 @@
 // Package console serves the web console. Its files hold no cluster data: the
 // page calls the public API with the token that the user enters.
+//
+// The files need no build step. static/lib has unchanged copies of lit-html, which renders the
+// pages, and of uPlot, which draws the charts; copy-libraries.sh updates them.
 package console
 
 import (

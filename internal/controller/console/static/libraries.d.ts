@@ -1,0 +1,4 @@
+export { html, nothing, render } from "lit-html";
+export { keyed } from "lit-html/directives/keyed.js";
+export { repeat } from "lit-html/directives/repeat.js";
+export { default as uPlot } from "uplot";
