@@ -247,10 +247,8 @@ func restartHost(t *testing.T, cluster *harness.Cluster) {
 		return err == nil
 	})
 	cluster.SignalNode(host.Name, syscall.SIGKILL)
-	harness.WaitUntil(t, "the host is ready again", func() bool {
-		response, err := harness.Fetch(http.DefaultClient, "http://"+cluster.GetNode(host.Name).AdminAddress+"/readyz")
-		return cluster.GetNode(host.Name).PID != host.PID && err == nil && response.Status == http.StatusOK
-	})
+	harness.WaitUntil(t, "the host has restarted", func() bool { return cluster.GetNode(host.Name).PID != host.PID })
+	harness.WaitUntilReady(t, host)
 }
 
 func listTelemetryFiles(t *testing.T, cluster *harness.Cluster) (paths []string) {
