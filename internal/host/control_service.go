@@ -134,9 +134,13 @@ func (s *controlService) ListLeases(_ context.Context, request *connect.Request[
 	response := s.shell.ListLeases(request.Msg.ServiceKey, cmp.Or(int(request.Msg.Limit), defaultLeaseLimit))
 	if len(response.Leases) > 0 {
 		heads := s.forwarder.ListHeads(request.Msg.ServiceKey)
-		for _, lease := range response.Leases {
-			lease.Head = string(heads[lease.Id])
-		}
+		response.Leases = slices.DeleteFunc(response.Leases, func(lease *hostv1.Lease) (hasEnded bool) {
+			head, isOpen := heads[lease.Id]
+			if lease.Head = string(head); !isOpen {
+				response.TotalCount--
+			}
+			return !isOpen
+		})
 	}
 	return connect.NewResponse(response), nil
 }

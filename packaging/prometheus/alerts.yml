@@ -97,4 +97,4 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value | humanizePercentage }} of wakes boot"
-          description: See cirrus_host_suspension_events_total, and the disks of the hosts.
+          description: cirrus status says why a service is not suspended. Also check the disks and the restarts of hosts.

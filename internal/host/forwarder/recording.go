@@ -53,7 +53,7 @@ func (e *exchange) recordEnd() {
 	})
 }
 
-// ListHeads returns the open requests of a service that routers have sent, by Decision.LeaseID.
+// ListHeads returns the open requests of a service by Decision.LeaseID. A head is empty until the router sends it.
 func (s *Server) ListHeads(serviceKey string) map[uint64]requestlog.Head {
 	heads := map[uint64]requestlog.Head{}
 	for _, target := range s.workers {

@@ -78,7 +78,8 @@ class ChartElement extends HTMLElement {
   #chart;
   /** @type {import("uplot") | undefined} */
   #plot;
-  #observer = new ResizeObserver(() => this.#drawPlot());
+  // Drawing can change the height, which an observer must not do within its own callback.
+  #observer = new ResizeObserver(() => requestAnimationFrame(() => this.isConnected && this.#drawPlot()));
 
   /** @param {Chart} chart */
   set chart(chart) {

@@ -15,7 +15,7 @@ export const createEventsView = () => ({
   },
   renderControls: (_, { parameters }) =>
     html`<div class="toolbar">
-      ${renderSearch("Search by service, node, token or message", parameters)}
+      ${renderSearch("Search by subject, message or token", parameters)}
       ${renderSelect("Kind", "kind", parameters, [["", "All kinds"], ...KINDS.map((kind) => /** @type {[string, string]} */ ([kind, kind]))])}
       <span class="muted">Newest first, up to ${TAIL_LENGTH}</span>
     </div>`,
