@@ -26,6 +26,7 @@ func TestMain(m *testing.M) { harness.Main(m) }
 
 // buildApp copies a directory of the repository, runs script in the copy and returns its path.
 func buildApp(t *testing.T, path, script string) string {
+	harness.SkipInShortTier(t)
 	command := exec.CommandContext(t.Context(), "sh", "-ec",
 		`tar -c -C "$0" --exclude=node_modules --exclude=.next . | tar -x --no-same-owner; `+script, harness.GetRepositoryPath(path))
 	command.Dir, command.Env = t.TempDir(), append(os.Environ(), "NEXT_TELEMETRY_DISABLED=1")

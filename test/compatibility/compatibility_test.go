@@ -82,6 +82,7 @@ var apps = slices.Concat(realapps.MixApps, realapps.OtherApps)
 func TestMain(m *testing.M) { harness.Main(m) }
 
 func TestRealAppsBehaveAsInContainers(t *testing.T) {
+	harness.SkipInShortTier(t)
 	if !sandboxtest.IsChild(t) { // The builds need the network.
 		directory := t.TempDir()
 		var builds errgroup.Group

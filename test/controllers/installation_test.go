@@ -65,6 +65,7 @@ func installCluster(t testing.TB, shardCount string, controllerArguments ...stri
 }
 
 func newInstallation(t testing.TB) *installation {
+	harness.SkipInShortTier(t)
 	directory, err := os.MkdirTemp("", "cirrus-test-")
 	require.NoError(t, err)
 	t.Cleanup(func() {

@@ -24,6 +24,7 @@ func runProgram(t *testing.T, directory string, environment []string, arguments 
 }
 
 func TestInstalledProgramRunsOutsideTheCheckout(t *testing.T) {
+	harness.SkipInShortTier(t)
 	t.Parallel()
 	directory := t.TempDir()
 	clone := filepath.Join(directory, "clone")
