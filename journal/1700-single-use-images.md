@@ -20,7 +20,7 @@ A spare whose first packet is held until its wake looked safe, and answered the 
 **Choice.** `auto` boots, and the host suspends the idle instance. `clone` remains for apps whose authors accept shared boot state, and still reseeds. It keeps only the warnings that a promised generator was not found.
 The tracers, the Python preload and the lists are gone. So is the boot without a MAC address, whose purpose was to make libraries draw a traceable value.
 
-**Cost.** Scale-out and failover boot.
+**Cost.** Scale-out and failover boot. See [1702](1702-parallel-boots.md).
 
 **The deploy's instance.** The build saves a copy of its first boot, tests that copy, and offers the original for suspension, after the warm-up and the after-restore request. An app with a connection still boots twice: it may hold a lock, and the tests can take seconds.
 Offering the first boot showed a latent bug. Its manifest was made before the build had measured anything, so a resume did not wait for its timers' I/O. `copyMeasurements` repairs that.
