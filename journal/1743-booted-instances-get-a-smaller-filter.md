@@ -21,13 +21,13 @@ The installation is on the path of a wake. It took 0.31 ms at the median of 1,18
 | Option | Why not |
 | --- | --- |
 | No interception, as in CRIU | A prototype removed about 400 lines, and the three bugs with them. One interval of CPU time is then negative after each wake, on which prom-client throws ([301](301-cpu-time.md)) |
-| A patch of the vDSO | Go's `ClockGettime`, the only call that piles up threads, does not use it, nor do `getrusage` and `times` |
+| A patch of the vDSO | Go's `ClockGettime` does not use it, nor do `getrusage` and `times` |
 | `SECCOMP_RET_TRAP` and a handler in the process | It kills a thread that blocks SIGSYS, and a child keeps the filter after `execve` without the handler |
 | A separate process that answers | It survives only a pause of the host's process, not a lack of CPU time. One listener serves all calls, so the conversions, the pause for a checkpoint and the crash detection would need a protocol |
 
-Only the first was built. A restored worker also still waits for a snapshot page while its host is paused. Loading all of a supervised app's memory at each wake would not end that, because the host serves its deployed files too.
+Only the first was built. [1746](1746-new-go-threads-queue-behind-guarded-calls.md) bounds the threads of Go instead. A restored worker also still waits for a snapshot page while its host is paused. Loading all of a supervised app's memory at each wake would not end that, because the host serves its deployed files too.
 
-Tests: `TestBootedGoAppThatReadsCPUTimeSurvivesAStallOfTheGuard`, `TestBootedAppReadsCPUTimeAndMovesMemoryWithoutTheGuard`.
+Tests: `TestGoAppThatReadsCPUTimeSurvivesAStallOfTheGuard`, `TestBootedAppReadsCPUTimeAndMovesMemoryWithoutTheGuard`.
 
 ## A thread that waits for the guard is not idle
 

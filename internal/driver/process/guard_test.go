@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"os/exec"
 	"strings"
 	"sync"
 	"testing"
@@ -24,25 +26,27 @@ func TestGoAppThatReadsCPUTimeSurvivesAStallOfTheGuard(t *testing.T) {
 	t.Parallel()
 	const stallDuration = 5 * time.Second
 	d := startDriverWithCgroups(t)
-	spec := buildSnapshot(t, d, driver.BuildSpec{})
-	knownbug.ExpectInAnyAttempt(t, "Go starts a thread for each blocked read of CPU time, up to the task limit", func() error {
-		app := restoreSnapshot(t, d, spec).(*instance)
-		require.Equal(t, "ok", callApp(t, app, "/read-cpu-time", "100"))
-		time.AfterFunc(stallDuration, app.sandbox.PauseGuard())
-		_, violation := fetchBody(app, "/read-cpu-time", "2000")
-		return violation
-	})
-}
-
-func TestBootedGoAppThatReadsCPUTimeSurvivesAStallOfTheGuard(t *testing.T) {
-	t.Parallel()
-	const stallDuration = 5 * time.Second
-	d := startDriverWithCgroups(t)
-	app := restoreSnapshot(t, d, buildSnapshot(t, d, driver.BuildSpec{StartMode: driver.StartBoot})).(*instance)
-	resumeGuard := sync.OnceFunc(app.sandbox.PauseGuard())
-	defer resumeGuard()
-	time.AfterFunc(stallDuration, resumeGuard)
-	require.Equal(t, "ok", callApp(t, app, "/read-cpu-time", "2000"))
+	cgoDirectory := t.TempDir()
+	build := exec.Command("go", "build", "-o", cgoDirectory, "./testdata/probe")
+	build.Env = append(os.Environ(), "CGO_ENABLED=1")
+	output, err := build.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	for name, spec := range map[string]driver.BuildSpec{
+		"boot":          {StartMode: driver.StartBoot},
+		"clone":         {},
+		"cgo":           {ArtifactDirectory: cgoDirectory},
+		"low CPU limit": {Limits: driver.Limits{CPUMillicores: 250}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			app := restoreSnapshot(t, d, buildSnapshot(t, d, spec)).(*instance)
+			require.Equal(t, "ok", callApp(t, app, "/read-cpu-time", "100"))
+			resumeGuard := sync.OnceFunc(app.sandbox.PauseGuard())
+			defer resumeGuard()
+			time.AfterFunc(stallDuration, resumeGuard)
+			require.Equal(t, "ok", callApp(t, app, "/read-cpu-time", "2000"))
+		})
+	}
 }
 
 func TestBootedAppReadsCPUTimeAndMovesMemoryWithoutTheGuard(t *testing.T) {

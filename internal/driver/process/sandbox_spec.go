@@ -24,7 +24,8 @@ func buildSandboxSpec(source *snapshot, spec driver.RestoreSpec, options restore
 		Egress: egress.Tenant{
 			Project: spec.Project, WriteNotice: log.writeNotice, Kept: options.connections, IsIsolated: options.isolatesEgress,
 		},
-		DisablesEgress:  options.disablesEgress,
-		WallClockOffset: cmp.Or(options.wallClockOffset, options.addedTimeAsleep),
+		QueuesNewThreads: options.startMethod == sandbox.StartByRestore && source.metadata.Summary().HasGoScheduler,
+		DisablesEgress:   options.disablesEgress,
+		WallClockOffset:  cmp.Or(options.wallClockOffset, options.addedTimeAsleep),
 	}
 }

@@ -37,6 +37,8 @@ type Spec struct {
 	Egress egress.Tenant
 	// DisablesEgress applies Sandbox.DisableEgress before the start of the app.
 	DisablesEgress bool
+	// QueuesNewThreads is that field of guard.Config. It requires StartByRestore.
+	QueuesNewThreads bool
 	// WallClockOffset is the argument of restore.AddWallClockOffset. It requires StartByRestore.
 	WallClockOffset time.Duration
 }
@@ -91,7 +93,8 @@ func (p *Pool) Create(ctx context.Context, spec Spec) (sandbox *Sandbox, err err
 func (s *Sandbox) applySpec(ctx context.Context, spec Spec) (err error) {
 	s.spec, s.hostnames = spec, completeHostnames(spec.Identity.Hostnames)
 	s.guard, err = guard.Install(ctx, s.channel, guard.Config{
-		IsRestored: spec.StartMethod == StartByRestore, Machine: s.view, CoreCount: float64(s.cpuMillicores) / 1000,
+		IsRestored: spec.StartMethod == StartByRestore, QueuesNewThreads: spec.QueuesNewThreads,
+		Machine: s.view, CoreCount: float64(s.cpuMillicores) / 1000,
 	})
 	if err != nil {
 		return err

@@ -73,14 +73,15 @@ func (s *saver) markTimerThreads() error {
 	return nil
 }
 
-// countWaitingThreads sets p.acceptingThreadCount and p.timerThreadCount. A thread that
-// is both is an event loop, which runs its expired timers before it accepts. It
+// countWaitingThreads sets p.HasGoScheduler, p.acceptingThreadCount and p.timerThreadCount. A thread that
+// counts in both is an event loop, which runs its expired timers before it accepts. It
 // does not count as a timer thread, unless other threads accept or run the timers.
 func (s *saver) countWaitingThreads(p *process) error {
 	eventLoopCount := 0
 	for index := range p.Threads {
 		registers := &p.Threads[index].Registers
 		isAccepting, isGoScheduler := s.isWaitingForListener(p, registers), p.isInGoScheduler(registers)
+		p.HasGoScheduler = p.HasGoScheduler || isGoScheduler
 		if isAccepting {
 			p.acceptingThreadCount++
 		}

@@ -14,8 +14,7 @@ const (
 	maxCPUBurst  = 250 * time.Millisecond
 )
 
-// newCPUBudget returns a token bucket of nanoseconds, with as much CPU time as the app has. While the guard is
-// throttled, the app's threads queue in their calls, and Go's runtime starts another for each, up to the task limit.
+// newCPUBudget returns a token bucket of nanoseconds, with as much CPU time as an app that has coreCount cores.
 func newCPUBudget(coreCount float64) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(max(coreCount, minCoreShare)*float64(time.Second)), int(maxCPUBurst))
 }

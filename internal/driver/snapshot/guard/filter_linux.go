@@ -34,14 +34,18 @@ func matchAdvice(advice []uint32) rule {
 }
 
 // listRules has at most one rule for each number.
-func listRules(isRestored bool) []rule {
+func listRules(config Config) []rule {
 	isFailure := []bpf.JumpIf{{Cond: bpf.JumpNotEqual, Val: 0}}
 	rules := []rule{
 		{unix.SYS_EXIT_GROUP, firstArgumentOffset, isFailure}, {unix.SYS_EXIT, firstArgumentOffset, isFailure},
 		{number: unix.SYS_SCHED_GETAFFINITY}, {number: unix.SYS_SYSINFO},
 	}
-	if !isRestored {
+	if !config.IsRestored {
 		return append(rules, matchAdvice(discardingAdvice)) // only for reserveGaps
+	}
+	if config.QueuesNewThreads { // With cgo, the C library calls clone3, whose flags a filter cannot read.
+		isThread := []bpf.JumpIf{{Cond: bpf.JumpBitsSet, Val: unix.CLONE_THREAD}}
+		rules = append(rules, rule{unix.SYS_CLONE, firstArgumentOffset, isThread}, rule{number: unix.SYS_CLONE3})
 	}
 	isCPUClock := []bpf.JumpIf{
 		{Val: unix.CLOCK_PROCESS_CPUTIME_ID}, {Val: unix.CLOCK_THREAD_CPUTIME_ID}, {Cond: bpf.JumpGreaterThan, Val: math.MaxInt32},
@@ -52,9 +56,10 @@ func listRules(isRestored bool) []rule {
 		rule{unix.SYS_CLOCK_GETTIME, firstArgumentOffset, isCPUClock})
 }
 
-// MayReport reports whether the system call with number can wait for a guard. None of those blocks otherwise.
+// MayReport reports whether the system call with number can wait for a guard. None of those awaits input or a timer.
 func MayReport(number uint64) bool {
-	return slices.ContainsFunc(listRules(true), func(r rule) bool { return uint64(r.number) == number })
+	rules := listRules(Config{IsRestored: true, QueuesNewThreads: true})
+	return slices.ContainsFunc(rules, func(r rule) bool { return uint64(r.number) == number })
 }
 
 // assembleFilter returns a filter that reports the calls that match rules, except those of the stub's code.

@@ -50,6 +50,10 @@ type Guard struct {
 type Config struct {
 	// IsRestored is false if the stub will execute a program instead of restoring an image.
 	IsRestored bool
+	// QueuesNewThreads makes the creation of a thread wait behind the app's earlier calls. Go's runtime starts
+	// a thread for each call that waits, so a slow guard would otherwise drive it to the sandbox's task limit.
+	// No signal interrupts that wait, because the runtime blocks them all meanwhile. It requires IsRestored.
+	QueuesNewThreads bool
 	// Machine may be nil, in which case the kernel answers its calls.
 	Machine Machine
 	// CoreCount is the app's CPU limit, which also limits the guard.
@@ -59,7 +63,7 @@ type Config struct {
 // Install adds the filter to a stub that has no_new_privs or CAP_SYS_ADMIN, and
 // starts a goroutine that serves it.
 func Install(ctx context.Context, channel *syscallvm.Channel, config Config) (*Guard, error) {
-	filter, err := assembleFilter(listRules(config.IsRestored))
+	filter, err := assembleFilter(listRules(config))
 	if err != nil {
 		return nil, err
 	}
@@ -152,6 +156,10 @@ func (g *Guard) serveNextCall(listener uintptr) (events int16) {
 	}
 	if call.number == unix.SYS_EXIT {
 		call.handleThreadExit()
+		return events
+	}
+	if call.number == unix.SYS_CLONE || call.number == unix.SYS_CLONE3 {
+		_ = call.sendResponse(response{flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}) // fails if the thread was killed
 		return events
 	}
 	if call.isMachineQuery() {

@@ -41,6 +41,8 @@ type Summary struct {
 	Clocks
 	Stages   Stages
 	Listener Socket
+	// HasGoScheduler is that field of any Process.
+	HasGoScheduler bool
 	// DescriptorLimit is above every descriptor number that the app uses.
 	DescriptorLimit int
 	// DeletedExecutables has the path of each Inode with IsExecutable. If there is one, the
@@ -52,6 +54,7 @@ type Summary struct {
 func (s *State) Summarize() Summary {
 	summary := Summary{Clocks: s.Clocks, Stages: s.summarizeStages(), Listener: s.Files[s.Listener].Socket}
 	for index := range s.Processes {
+		summary.HasGoScheduler = summary.HasGoScheduler || s.Processes[index].HasGoScheduler
 		for _, descriptor := range s.Processes[index].Descriptors {
 			summary.DescriptorLimit = max(summary.DescriptorLimit, descriptor.Number+1)
 		}

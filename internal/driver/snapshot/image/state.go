@@ -79,7 +79,9 @@ type Process struct {
 
 	Threads []Thread // the leader is first
 	// HasTimerThread is set if a timer that expires during sleep could race with the first request.
-	HasTimerThread           bool
+	HasTimerThread bool
+	// HasGoScheduler is set if a thread was in the scheduler of Go's runtime, as its monitor always is.
+	HasGoScheduler           bool
 	CPUTime, ChildrenCPUTime CPUTime
 
 	// The recorded working set, which a restore faults in before the app runs.
