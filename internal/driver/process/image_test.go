@@ -11,7 +11,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -201,13 +200,13 @@ func TestCredentialsSurviveCheckpoints(t *testing.T) {
 func TestImageGetsItsStopSignalAfterAChangeOfUser(t *testing.T) {
 	t.Parallel()
 	host := startPrivilegedImageHost(t)
-	script := `trap 'echo "user $(id -u) received SIGUSR1"; exit' USR1; /probe & wait`
+	script := `trap 'echo "user $(id -u) received SIGUSR1"; kill $!; exit' USR1; /probe & wait`
 	root := host.addImageOnBase(artifact.ImageConfig{StopSignal: "SIGUSR1"}, member{Name: "srv/start", Content: script})
 	spec := host.buildImageSnapshot(driver.BuildSpec{Image: root, Command: []string{"su", "web", "/srv/start"}, StartMode: driver.StartBoot})
 	var output outputTail
 	spec.Log = output.writeChunk
 	app := host.suspendAndResume(host.startInstance(spec), spec)
-	app.Stop(time.Second)
+	app.Stop(testTimeout)
 	require.NoError(t, waitForExit(t, app))
 	require.Contains(t, output.String(), "user 33 received SIGUSR1")
 }
