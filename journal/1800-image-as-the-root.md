@@ -30,7 +30,7 @@ would be a second implementation, with one owner and no verification.
 app's paths from `/proc` without a prefix, and `..` leads nowhere.
 
 The init of a pooled sandbox has forked before the image is known, so it keeps the old root. It is not dumpable, and the image's root lacks `CAP_SYS_PTRACE`, so `/proc/1/root` is closed.
-The checkpoint and the Java warm-up used init's root, and now use the app's. The cost is that logging to `/proc/1/fd/1` fails.
+The checkpoint and the Java warm-up used init's root, and now use the app's. Images often log to `/proc/1/fd/1`, so a directory of links to the command's descriptors covers `/proc/1/fd`.
 
 ## What replaces the image's files
 

@@ -39,10 +39,10 @@ func TestRootOfAnImageIsConfined(t *testing.T) {
 			"id -u; grep -E '^(Cap|NoNewPrivs|Seccomp:)' /proc/self/status | cut -f2": `^0\n0{16}\n(0+4fb\n){3}0{16}\n1\n2$`,
 			"grep ^Cap /proc/1/status | cut -f2 | sort -u":                            "^0{16}$",
 			"sort /proc/[0-9]*/comm":                                                  "^cirrus-init\nprobe\n(sh|sort)$",
-			"ls /proc/1/root/ /proc/1/cwd/; cat /proc/1/mem /proc/1/fd/0":             "^(.*Permission denied\n?){4} error",
+			"ls /proc/1/root/ /proc/1/cwd/; cat /proc/1/mem /proc/1/task/1/fd/0":      "^(.*Permission denied\n?){4} error",
 			"cd /../../.. && ls -d usr app; ls /dev/../.. | grep -c probe":            "^(.*No such file.*\n){2}1$",
 			"cut -d' ' -f5 /proc/self/mountinfo | sort | xargs": "^/ /dev /dev/pts /dev/shm /etc/cirrus " +
-				"/proc /proc/cpuinfo /proc/locks /proc/meminfo /proc/stat /sys$",
+				"/proc /proc/1/fd /proc/cpuinfo /proc/locks /proc/meminfo /proc/stat /sys$",
 			"grep -c ^root /etc/passwd; grep -c localhost /etc/hosts": "^1\n1$",
 			listWritableKernelFiles:                                   "^(/proc/sys/kernel/pid_max)?$", // that of the sandbox
 			"chmod 444 /proc/net/tcp":                                 "not permitted",

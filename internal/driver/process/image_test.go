@@ -91,6 +91,20 @@ func TestImageKeepsItsChangesToTheHostsFile(t *testing.T) {
 	})
 }
 
+func TestImageCanLogThroughTheDescriptorsOfProcessOne(t *testing.T) {
+	t.Parallel()
+	host := startImageHost(t)
+	root := host.addImageOnBase(artifact.ImageConfig{User: "web"}, member{Name: "var/log/app", Linkname: "/proc/1/fd/1"})
+	spec := host.buildImageSnapshot(driver.BuildSpec{Image: root, Command: []string{"sh", "-c", "exec /probe 7> /var/log/app"}})
+	var output outputTail
+	spec.Log = output.writeChunk
+	app := host.startInstance(spec)
+	assertOutputs(t, app, map[string]string{"echo kept >&7; echo reopened > /proc/1/fd/2": ""})
+	app.Stop(testTimeout)
+	require.NoError(t, waitForExit(t, app))
+	require.Contains(t, output.String(), "kept\nreopened\n")
+}
+
 func TestImageNeedsNothingButItsExecutable(t *testing.T) {
 	t.Parallel()
 	host := startImageHost(t)

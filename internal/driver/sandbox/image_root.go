@@ -80,6 +80,7 @@ func (s *Sandbox) addEnterImage(program *syscallvm.Program) {
 	for _, path := range []string{"/proc", resourceview.Directory, rootfs.TerminalDirectory, rootfs.PlatformDirectory} {
 		addBind(path, path)
 	}
+	addBind(rootfs.ImageDescriptorDirectory, "/proc/1/fd")
 	for _, path := range rootfs.Devices {
 		if slices.Contains(s.pool.config.BindPaths, path) { // The host could not create the device.
 			addBind(path, path)

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/linux/userns"
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/model/systemfiles"
 	"cirrus.example/cirrus/internal/util/inplace"
 )
@@ -33,7 +34,10 @@ const (
 	// ImageDeviceDirectory is the /dev of an image, in which SharedMemoryDirectory is a mount point instead of a link.
 	ImageDeviceDirectory  = imagePrefix + "/dev"
 	SharedMemoryDirectory = "/dev/shm"
-	Hostname              = "cirrus"
+	// ImageDescriptorDirectory covers /proc/1/fd, which the app cannot open. Images log through it,
+	// since their command is process 1 in a container. It links to the descriptors of the command.
+	ImageDescriptorDirectory = imagePrefix + "/fd"
+	Hostname                 = "cirrus"
 )
 
 const imagePrefix = "/.image"
@@ -123,6 +127,9 @@ func Build(directory string, extraFiles map[string][]byte) (bindPaths []string, 
 		if filepath.Dir(path) == "/dev" && path != SharedMemoryDirectory {
 			root.addSymlink(imagePrefix+path, target)
 		}
+	}
+	for descriptor := range unix.Stderr + 1 {
+		root.addSymlink(fmt.Sprint(ImageDescriptorDirectory, "/", descriptor), fmt.Sprintf("/proc/%d/fd/%d", image.RootPID, descriptor))
 	}
 	root.addDirectory(imagePrefix + SharedMemoryDirectory)
 	root.addDirectory(imagePrefix + TerminalDirectory)
