@@ -136,7 +136,7 @@ func (s *controlService) ListLeases(_ context.Context, request *connect.Request[
 		heads := s.forwarder.ListHeads(request.Msg.ServiceKey)
 		response.Leases = slices.DeleteFunc(response.Leases, func(lease *hostv1.Lease) (hasEnded bool) {
 			head, isOpen := heads[lease.Id]
-			if lease.Head = string(head); !isOpen {
+			if lease.Head = head.String(); !isOpen {
 				response.TotalCount--
 			}
 			return !isOpen

@@ -2,7 +2,6 @@ package logs
 
 import (
 	"slices"
-	"time"
 
 	"cirrus.example/cirrus/internal/model/naming"
 )
@@ -14,11 +13,10 @@ type BufferedStore struct{ *Store }
 // OpenBuffered returns the store under directory. The caller creates BufferedStore.GetDirectory before a write.
 func OpenBuffered(directory string) BufferedStore { return BufferedStore{newStore(directory, true)} }
 
-// AppendAndCopy adds an entry with the current time, and appends its encoding to copies.
-// source contains no space, and text is valid UTF-8 without a line feed.
-func (s BufferedStore) AppendAndCopy(copies []byte, service naming.ServiceIdentity, revision naming.Revision, source, text string) []byte {
+// AppendAndCopy adds entry, whose Source contains no space, and appends its encoding to copies.
+func (s BufferedStore) AppendAndCopy(copies []byte, service naming.ServiceIdentity, entry Entry) []byte {
 	start := len(copies)
-	copies = appendEntry(copies, Entry{time.Now(), revision, source, text})
+	copies = appendEntry(copies, entry)
 	s.appendEncoded(service, copies[start:])
 	return copies
 }

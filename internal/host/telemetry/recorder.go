@@ -72,17 +72,48 @@ type instanceGroup struct {
 // Recorder counts events in memory. Its methods never wait for I/O, and are safe for concurrent use.
 type Recorder struct {
 	requestLog logs.BufferedStore
+	queue      *requestQueue
 
 	mutex      sync.Mutex
 	activities map[naming.ServiceIdentity]*activity
 	instances  map[Source]instanceGroup
+	// drained is the last result of queue.swapEvents.
+	drained      requestEvents
+	lastLineTime time.Time
 }
 
 func newRecorder(requestLog logs.BufferedStore) *Recorder {
-	return &Recorder{
+	r := &Recorder{
 		requestLog: requestLog,
 		activities: map[naming.ServiceIdentity]*activity{},
 		instances:  map[Source]instanceGroup{},
+	}
+	r.queue = newRequestQueue(func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.drainQueueLocked()
+	})
+	return r
+}
+
+// drainQueueLocked precedes every read of activities, and every other line of a request log.
+func (r *Recorder) drainQueueLocked() {
+	now := time.Now()
+	r.drained = r.queue.swapEvents(r.drained)
+	for _, event := range r.drained.responses {
+		metrics.AddResponse(r.ensureRowLocked(event.source, now), event.status, event.latency)
+	}
+	for index := range r.drained.ends {
+		event := &r.drained.ends[index]
+		target := ensureActivity(r.activities, event.source.Service)
+		budget := &target.successes
+		if event.line.IsFailure() {
+			budget = &target.failures
+		}
+		if budget.takeLine() {
+			event.line.StartTime = event.endTime.Add(-event.line.Duration)
+			r.appendLineLocked(target, event.source, event.instance, event.line.Encode(), event.endTime)
+		}
 	}
 }
 
@@ -100,7 +131,7 @@ func (r *Recorder) updateRow(source Source, update func(*telemetryv1.Counts)) {
 
 // CountResponse counts an app's final response head, which came latency after the request's arrival at the router.
 func (r *Recorder) CountResponse(source Source, status int, latency time.Duration) {
-	r.updateRow(source, func(counts *telemetryv1.Counts) { metrics.AddResponse(counts, status, latency) })
+	r.queue.addResponse(responseEvent{source, status, latency})
 }
 
 // CountCancellation counts a delivered request whose client left before the response.
@@ -152,36 +183,33 @@ func (r *Recorder) meterInstancesLocked(source Source, delta int, now time.Time)
 }
 
 // LogRequest adds a request that has just ended to the request log, unless the service is over maxLinesPerFlush.
-// It sets line.StartTime.
+// It ignores line.StartTime.
 func (r *Recorder) LogRequest(source Source, instance string, line *requestlog.Line) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	target := ensureActivity(r.activities, source.Service)
-	budget := &target.successes
-	if line.IsFailure() {
-		budget = &target.failures
-	}
-	if budget.takeLine() {
-		line.StartTime = time.Now().Add(-line.Duration)
-		r.appendLineLocked(target, source, instance, line.Encode())
-	}
+	r.queue.addEnd(source, instance, line)
 }
 
-// appendLineLocked reads the clock under the mutex, so a service's entries are in the order of their times.
-func (r *Recorder) appendLineLocked(target *activity, source Source, instance, text string) {
-	target.requestLines = r.requestLog.AppendAndCopy(target.requestLines, source.Service, source.Revision, instance, text)
+// appendLineLocked gives the entries increasing times, by which followers and the replay find their position.
+func (r *Recorder) appendLineLocked(target *activity, source Source, instance, text string, lineTime time.Time) {
+	if !lineTime.After(r.lastLineTime) {
+		lineTime = r.lastLineTime.Add(time.Nanosecond)
+	}
+	r.lastLineTime = lineTime
+	entry := logs.Entry{Time: lineTime, Revision: source.Revision, Source: instance, Text: text}
+	target.requestLines = r.requestLog.AppendAndCopy(target.requestLines, source.Service, entry)
 }
 
 // AddRefusals adds a router's report on service.
 func (r *Recorder) AddRefusals(service naming.ServiceIdentity, report *telemetryv1.ServiceRefusals) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.drainQueueLocked()
 	target := ensureActivity(r.activities, service)
 	target.addRows(report.Rows, report.LastGapUnixSeconds)
 	target.failures.omittedCount += report.OmittedLineCount
 	for _, line := range report.Lines {
 		if target.failures.takeLine() {
-			r.appendLineLocked(target, Source{service, naming.Revision(line.Revision)}, cmp.Or(line.InstanceId, noInstance), line.Text)
+			source := Source{service, naming.Revision(line.Revision)}
+			r.appendLineLocked(target, source, cmp.Or(line.InstanceId, noInstance), line.Text, time.Now())
 		}
 	}
 }
@@ -197,6 +225,7 @@ func (r *Recorder) recordGap(service naming.ServiceIdentity, unixSeconds int64) 
 func (r *Recorder) logOmissions(service naming.ServiceIdentity) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.drainQueueLocked()
 	r.logOmissionsLocked(service)
 }
 
@@ -204,7 +233,7 @@ func (r *Recorder) logOmissionsLocked(service naming.ServiceIdentity) {
 	if target := r.activities[service]; target != nil && target.successes.omittedCount+target.failures.omittedCount > 0 {
 		r.appendLineLocked(target, Source{Service: service}, logs.PlatformSource, fmt.Sprintf(
 			"sampling: omitted %d successful and %d failed requests, which the metrics count",
-			target.successes.omittedCount, target.failures.omittedCount))
+			target.successes.omittedCount, target.failures.omittedCount), time.Now())
 		target.successes.omittedCount, target.failures.omittedCount = 0, 0
 	}
 }
@@ -213,6 +242,7 @@ func (r *Recorder) logOmissionsLocked(service naming.ServiceIdentity) {
 func (r *Recorder) takeActivities() map[naming.ServiceIdentity]*activity {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.drainQueueLocked()
 	now, taken := time.Now(), r.activities
 	for source := range r.instances {
 		r.meterInstancesLocked(source, 0, now)
@@ -228,6 +258,7 @@ func (r *Recorder) takeActivities() map[naming.ServiceIdentity]*activity {
 func (r *Recorder) copyActivity(service naming.ServiceIdentity) *activity {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.drainQueueLocked()
 	copied := &activity{rows: metrics.Table{}}
 	if found := r.activities[service]; found != nil {
 		copied.addRows(found.rows.ListRows(), found.lastGapUnixSeconds)

@@ -101,6 +101,26 @@ func TestRunStoresWithinTheFlushIntervalAndKeepsNothingOfADormantService(t *test
 	})
 }
 
+func TestQueueIsBoundedAndReachesFollowersWithoutAFlush(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := Open(t.TempDir())
+		_, follower, err := store.ReadRequestLog(webSource.Service)
+		require.NoError(t, err)
+		defer follower.Close()
+		startTime := time.Now()
+		store.LogRequest(webSource, "instance", &requestlog.Line{})
+		_, err = follower.WaitForEntries(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, drainDelay, time.Since(startTime))
+		for range drainLength {
+			store.CountResponse(webSource, 200, time.Millisecond)
+		}
+		synctest.Wait()
+		require.Empty(t, store.queue.events.responses)
+		requireResponseCount(t, store, time.Hour, drainLength, false)
+	})
+}
+
 func TestFileIsBoundedAndKeepsEachResolutionForItsRetention(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const interval, stepCount = 10 * time.Minute, 80 * 24 * 6

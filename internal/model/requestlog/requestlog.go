@@ -25,29 +25,44 @@ const (
 // TruncationMark ends a value that was over its limit.
 const TruncationMark = "…"
 
-// Head is "ID METHOD PATH CLIENT" in valid UTF-8. It is one string, so that a request costs one allocation.
+// Head is "ID METHOD PATH CLIENT". It is one string, so that a request costs one allocation, and need not be valid UTF-8.
 type Head string
 
 // ParseHead copies the values from a request head that a router has rewritten for the app.
 // It omits the query, which often carries credentials.
 func ParseHead(text []byte) Head {
-	requestLine, _, _ := bytes.Cut(text, []byte("\r"))
-	method, target, _ := bytes.Cut(requestLine, []byte(" "))
-	if end := bytes.IndexAny(target, "?# "); end >= 0 {
-		target = target[:end]
+	method, target, _ := bytes.Cut(text, []byte(" "))
+	pathLength := 0
+	for pathLength < len(target) && target[pathLength] != ' ' && target[pathLength] != '?' && target[pathLength] != '#' {
+		pathLength++
 	}
-	head := append(make([]byte, 0, 512), findValue(text, "\nCirrus-Request-Id: ")...)
+	head := append(make([]byte, 0, 512), findRequestID(text)...)
 	head = appendTruncated(append(head, ' '), method, maxMethodLength)
-	head = appendTruncated(append(head, ' '), target, maxPathLength)
-	head = appendTruncated(append(head, ' '), findValue(text, "\nX-Forwarded-For: "), maxClientLength)
-	return Head(strings.ToValidUTF8(string(head), "\uFFFD"))
+	head = appendTruncated(append(head, ' '), target[:pathLength], maxPathLength)
+	return Head(appendTruncated(append(head, ' '), findClient(text), maxClientLength))
 }
 
-// findValue is for the fields that a router sets, of which it forwards no copy from the client.
-func findValue(text []byte, prefix string) []byte {
-	_, rest, _ := bytes.Cut(text, []byte(prefix))
-	value, _, _ := bytes.Cut(rest, []byte("\r"))
-	return value
+// findRequestID returns the value of the last field, which a router always makes Cirrus-Request-Id.
+func findRequestID(text []byte) []byte {
+	const prefix, idLength, suffix = "\nCirrus-Request-Id: ", 32, "\r\n\r\n"
+	field := text[max(0, len(text)-len(prefix)-idLength-len(suffix)):]
+	if value, isFound := bytes.CutPrefix(field, []byte(prefix)); isFound {
+		return bytes.TrimSuffix(value, []byte(suffix))
+	}
+	return nil
+}
+
+// findClient returns the value of X-Forwarded-For, which only the router sets.
+// The search starts at the name, and not at the line feed, since few bytes of a head are "X".
+func findClient(text []byte) []byte {
+	for {
+		before, after, isFound := bytes.Cut(text, []byte("X-Forwarded-For: "))
+		if !isFound || bytes.HasSuffix(before, []byte("\n")) {
+			value, _, _ := bytes.Cut(after, []byte("\r"))
+			return value
+		}
+		text = after
+	}
 }
 
 func appendTruncated(output, value []byte, maxLength int) []byte {
@@ -57,9 +72,12 @@ func appendTruncated(output, value []byte, maxLength int) []byte {
 	return append(output, value...)
 }
 
-// Split returns the values. client is that of X-Forwarded-For.
+// String returns h in valid UTF-8.
+func (h Head) String() string { return strings.ToValidUTF8(string(h), "\uFFFD") }
+
+// Split returns the values in valid UTF-8. client is that of X-Forwarded-For.
 func (h Head) Split() (id, method, path, client string) {
-	id, rest, _ := strings.Cut(string(h), " ")
+	id, rest, _ := strings.Cut(h.String(), " ")
 	method, rest, _ = strings.Cut(rest, " ")
 	path, client, _ = strings.Cut(rest, " ")
 	return id, method, path, client

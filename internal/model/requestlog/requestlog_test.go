@@ -4,12 +4,15 @@ import (
 	"strings"
 	"testing"
 	"time"
+	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
 )
 
 func TestParseHeadKeepsOnlyBoundedText(t *testing.T) {
-	const fields = " HTTP/1.1\r\nHost: web\r\nCookie: X-Forwarded-For: 6.6.6.6\r\nX-Forwarded-For: 10.0.0.1, ::1\r\nCirrus-Request-Id: 00ff\r\n\r\n"
+	const requestID = "7b8c58a8416928c32cba67f773fadf18"
+	const fields = " HTTP/1.1\r\nHost: web\r\nCookie: X-Forwarded-For: 6.6.6.6\r\nX-Forwarded-For: 10.0.0.1, ::1\r\n" +
+		"Cirrus-Request-Id: " + requestID + "\r\n\r\n"
 	for requestLine, expected := range map[string][2]string{
 		"GET /":                                {"GET", "/"},
 		"OPTIONS *":                            {"OPTIONS", "*"},
@@ -20,8 +23,20 @@ func TestParseHeadKeepsOnlyBoundedText(t *testing.T) {
 		strings.Repeat("M", 100) + " /a?b=c d": {strings.Repeat("M", 32) + "…", "/a"},
 	} {
 		id, method, path, client := ParseHead([]byte(requestLine + fields)).Split()
-		require.Equal(t, []string{"00ff", expected[0], expected[1], "10.0.0.1, ::1"}, []string{id, method, path, client})
+		require.Equal(t, []string{requestID, expected[0], expected[1], "10.0.0.1, ::1"}, []string{id, method, path, client})
 	}
+}
+
+func FuzzHeadGivesOneValidLine(f *testing.F) {
+	for _, text := range []string{"", "GET", "GET /a", "\nCirrus-Request-Id: ", "X-Forwarded-For: X-Forwarded-For: \xff"} {
+		f.Add([]byte(text))
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		line := Line{Head: ParseHead(text), Outcome: OutcomeComplete}
+		require.True(t, utf8.ValidString(line.Encode()))
+		_, err := Decode(line.Encode())
+		require.NoError(t, err)
+	})
 }
 
 func TestLineKeepsItsStoredFormat(t *testing.T) {
