@@ -57,9 +57,13 @@ func (r *Repository) ReadImage(ctx context.Context, project, digest string) (*ar
 	if described.Kind != controllerv1.ArtifactKind_ARTIFACT_KIND_IMAGE {
 		return nil, newKindError(digest, described.Kind, controllerv1.ArtifactKind_ARTIFACT_KIND_IMAGE)
 	}
-	_, content, err := r.GetBlob(ctx, project, digest)
+	data, _, err := r.GetBlob(ctx, project, digest)
 	if err != nil {
 		return nil, explainMissingBlob(digest, err)
+	}
+	content, err := artifact.DecodeBlob(digest, data)
+	if err != nil {
+		return nil, err
 	}
 	description, err := artifact.Parse(content)
 	return description.Image, err

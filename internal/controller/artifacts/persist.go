@@ -156,17 +156,17 @@ func (r *Repository) retainRecord(txn *store.Transaction, key string) error {
 // ListBlobs returns the distinct digests of an artifact's blobs and its manifest, without those of
 // an image's layers. described has the fields of the artifact's record that follow from its manifest.
 func (r *Repository) ListBlobs(ctx context.Context, project, digest string) (digests []string, described *controllerv1.ArtifactRecord, err error) {
-	data, content, err := r.GetBlob(ctx, project, digest)
+	data, size, err := r.GetBlob(ctx, project, digest)
 	if err != nil {
 		return nil, nil, err
 	}
-	contentSize := int64(len(content))
+	contentSize := int64(size)
 	if err := r.manifestBytes.Acquire(ctx, contentSize); err != nil {
 		return nil, nil, err
 	}
 	defer r.manifestBytes.Release(contentSize)
 	// Decoding again lets a call wait with only the compressed form in memory.
-	content, err = artifact.DecodeBlob(digest, data)
+	content, err := artifact.DecodeBlob(digest, data)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -187,7 +187,7 @@ func (r *Repository) ListBlobs(ctx context.Context, project, digest string) (dig
 func (r *Repository) copyToDisk(ctx context.Context, project, artifactDigest string, blobs []string) error {
 	isDurable := r.config.Store.Artifacts.Get(store.FormatArtifactKey(project, artifactDigest)).GetDurable()
 	projectRecord := r.findProject(project)
-	err := forEachParallel(ctx, blobs, func(ctx context.Context, _ int, digest string) error {
+	err := forEachParallel(ctx, diskParallelism, blobs, func(ctx context.Context, _ int, digest string) error {
 		isStored := r.config.Disk.Retain(project, digest)
 		// GetBlob verifies a local file and deletes a corrupt one. Put skips one that exists.
 		data, _, err := r.GetBlob(ctx, project, digest)
@@ -206,7 +206,7 @@ func (r *Repository) copyToDisk(ctx context.Context, project, artifactDigest str
 }
 
 func (r *Repository) copyToBucket(ctx context.Context, project string, blobs []string, storageID string) error {
-	return forEachParallel(ctx, blobs, func(ctx context.Context, _ int, digest string) error {
+	return forEachParallel(ctx, bucketParallelism, blobs, func(ctx context.Context, _ int, digest string) error {
 		return r.config.Bucket.Put(ctx, project, digest, storageID, func() ([]byte, error) {
 			data, _, err := r.GetBlob(ctx, project, digest)
 			return data, err

@@ -30,10 +30,12 @@ import (
 )
 
 const (
-	transferParallelism = 8
-	peerBlobTimeout     = 10 * time.Second
-	maxDigestCount      = 20_000
-	repairQueueLength   = 4096
+	// The calls of a bucket mostly wait. A copy between disks has its blobs in the memory of both controllers.
+	bucketParallelism = 8
+	diskParallelism   = 4
+	peerBlobTimeout   = 10 * time.Second
+	maxDigestCount    = 20_000
+	repairQueueLength = 4096
 )
 
 // Config configures a Repository.
@@ -141,7 +143,7 @@ func (r *Repository) FindMissingBlobs(ctx context.Context, project string, diges
 		return nil, rpcerror.NewInvalidArgument("digests has %d entries, above the maximum of %d", len(digests), maxDigestCount)
 	}
 	isPresent := make([]bool, len(digests))
-	err := forEachParallel(ctx, digests, func(ctx context.Context, index int, digest string) error {
+	err := forEachParallel(ctx, bucketParallelism, digests, func(ctx context.Context, index int, digest string) error {
 		if err := validateBlobName(project, digest); err != nil {
 			return err
 		}
@@ -171,20 +173,20 @@ func (r *Repository) PutBlob(project, digest string, data []byte) error {
 	if err := validateBlobName(project, digest); err != nil {
 		return err
 	}
-	if _, err := artifact.DecodeBlob(digest, data); err != nil {
+	if _, err := artifact.VerifyBlob(digest, data); err != nil {
 		return rpcerror.CheckArguments(err)
 	}
 	return r.config.Disk.Put(project, digest, data)
 }
 
-// GetBlob returns a verified blob, encoded and decoded, from wherever it is stored.
+// GetBlob returns a verified, encoded blob and the size of its content, from wherever it is stored.
 // The error has connect.CodeNotFound only if every possible source denied having it.
-func (r *Repository) GetBlob(ctx context.Context, project, digest string) (data, content []byte, err error) {
+func (r *Repository) GetBlob(ctx context.Context, project, digest string) (data []byte, contentSize int, err error) {
 	if err := validateBlobName(project, digest); err != nil {
-		return nil, nil, err
+		return nil, 0, err
 	}
-	if data, content, err = r.readLocalBlob(project, digest); err == nil {
-		return data, content, nil
+	if data, contentSize, err = r.readLocalBlob(project, digest); err == nil {
+		return data, contentSize, nil
 	}
 	var failures []error
 	recordFailure := func(err error) {
@@ -194,12 +196,12 @@ func (r *Repository) GetBlob(ctx context.Context, project, digest string) (data,
 	}
 	recordFailure(err)
 	verify := func(data []byte) (err error) {
-		content, err = artifact.DecodeBlob(digest, data)
+		contentSize, err = artifact.VerifyBlob(digest, data)
 		return err
 	}
 	if r.config.Bucket != nil {
 		if data, err = r.config.Bucket.Get(ctx, project, digest, verify); err == nil {
-			return data, content, nil
+			return data, contentSize, nil
 		}
 		recordFailure(err)
 	}
@@ -208,14 +210,14 @@ func (r *Repository) GetBlob(ctx context.Context, project, digest string) (data,
 		index := (firstIndex + offset) % len(members)
 		if data, err = r.fetchFromPeer(ctx, members[index], project, digest, verify); err == nil {
 			r.preferredPeer.Store(int64(index))
-			return data, content, nil
+			return data, contentSize, nil
 		}
 		recordFailure(err)
 	}
 	if len(failures) > 0 {
-		return nil, nil, rpcerror.NewUnavailable("%w %s: %v", errBlobMissing, digest, errors.Join(failures...))
+		return nil, 0, rpcerror.NewUnavailable("%w %s: %v", errBlobMissing, digest, errors.Join(failures...))
 	}
-	return nil, nil, rpcerror.NewNotFound("%w %s", errBlobMissing, digest)
+	return nil, 0, rpcerror.NewNotFound("%w %s", errBlobMissing, digest)
 }
 
 // HasLocalBlob reports whether this controller's disk has a file for the blob. It does not verify the file.
@@ -224,15 +226,15 @@ func (r *Repository) HasLocalBlob(project, digest string) bool {
 }
 
 // readLocalBlob starts a pass of repair if it finds the file corrupt.
-func (r *Repository) readLocalBlob(project, digest string) (data, content []byte, err error) {
-	data, content, err = r.config.Disk.Get(project, digest)
+func (r *Repository) readLocalBlob(project, digest string) (data []byte, contentSize int, err error) {
+	data, contentSize, err = r.config.Disk.Get(project, digest)
 	if errors.Is(err, blobdisk.ErrCorrupt) {
 		select {
 		case r.passSignal <- struct{}{}:
 		default:
 		}
 	}
-	return data, content, err
+	return data, contentSize, err
 }
 
 var errBlobMissing = errors.New("no reachable controller has blob")
@@ -270,9 +272,9 @@ func (r *Repository) GetLocalBlob(ctx context.Context, request *connect.Request[
 }
 
 // forEachParallel stops at the first error.
-func forEachParallel[T any](ctx context.Context, items []T, visit func(ctx context.Context, index int, item T) error) error {
+func forEachParallel[T any](ctx context.Context, parallelism int, items []T, visit func(ctx context.Context, index int, item T) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(transferParallelism)
+	group.SetLimit(parallelism)
 	for index := 0; index < len(items) && groupContext.Err() == nil; index++ {
 		group.Go(func() error { return visit(groupContext, index, items[index]) })
 	}

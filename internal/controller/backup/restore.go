@@ -139,7 +139,7 @@ func restoreHeader(ctx context.Context, content []byte, s *store.Store, dataDir 
 
 func restoreBlob(key string, data []byte, disk *blobdisk.Disk) error {
 	project, digest, _ := strings.Cut(key, "/")
-	_, err := artifact.DecodeBlob(digest, data)
+	_, err := artifact.VerifyBlob(digest, data)
 	if err := errors.Join(err, naming.ValidateArtifactProject(project)); err != nil {
 		return err
 	}

@@ -85,19 +85,19 @@ func (d *Disk) Put(project, digest string, data []byte) error {
 	return err
 }
 
-// Get returns a blob in both forms. It deletes a corrupt file, so that a repair replaces it.
-func (d *Disk) Get(project, digest string) (data, content []byte, err error) {
+// Get returns a verified, encoded blob and the size of its content. It deletes a corrupt file, so that a repair replaces it.
+func (d *Disk) Get(project, digest string) (data []byte, contentSize int, err error) {
 	d.readSlots <- struct{}{}
 	defer func() { <-d.readSlots }()
 	path := d.getPath(project, digest)
 	if data, err = os.ReadFile(path); err != nil {
-		return nil, nil, err
+		return nil, 0, err
 	}
-	if content, err = artifact.DecodeBlob(digest, data); err != nil {
+	if contentSize, err = artifact.VerifyBlob(digest, data); err != nil {
 		slog.Error("deleting a corrupt blob", "path", path, "error", errors.Join(err, d.removeIfUnchanged(path, data)))
-		return nil, nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+		return nil, 0, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
-	return data, content, nil
+	return data, contentSize, nil
 }
 
 // removeIfUnchanged keeps the file that a Put has stored after another Get deleted corruptData.

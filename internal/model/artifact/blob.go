@@ -30,6 +30,10 @@ const (
 	maxChunkSize = 4 << 20
 	// parallelism bounds the blobs that one transfer holds in memory.
 	parallelism = 8
+	// maxTransferBytes bounds their content, which is briefly in memory in three forms.
+	maxTransferBytes = 2 * maxChunkSize
+	// coderCount bounds the concurrent compressions, and the verifications. Each has a buffer of maxChunkSize bytes.
+	coderCount = 4
 )
 
 // FetchFunc returns the uncompressed and verified content of a blob.
@@ -38,7 +42,8 @@ type FetchFunc func(ctx context.Context, digest string) ([]byte, error)
 // The constructors fail only for invalid options, and these are constants.
 var (
 	getEncoder = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(parallelism))
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(coderCount),
+			zstd.WithLowerEncoderMem(true))
 		return encoder
 	})
 	getDecoder = sync.OnceValue(func() *zstd.Decoder {
@@ -84,19 +89,50 @@ func EncodeBlob(content []byte) []byte {
 // NewBlobVerifier returns a function that checks an encoded blob against digest.
 func NewBlobVerifier(digest string) func(data []byte) error {
 	return func(data []byte) error {
-		_, err := DecodeBlob(digest, data)
+		_, err := VerifyBlob(digest, data)
 		return err
 	}
 }
 
+var (
+	verificationSlots   = make(chan struct{}, coderCount)
+	verificationBuffers = sync.Pool{New: func() any { return new([maxChunkSize]byte) }}
+)
+
+// VerifyBlob is DecodeBlob for a caller that needs only the size. It allocates nothing for the content of a file.
+func VerifyBlob(digest string, data []byte) (contentSize int, err error) {
+	verificationSlots <- struct{}{}
+	buffer := verificationBuffers.Get().(*[maxChunkSize]byte)
+	content, err := decodeWith(getDecoder(), buffer[:0], digest, data)
+	verificationBuffers.Put(buffer)
+	<-verificationSlots // A large blob must not delay the others while it waits.
+	if isTooLarge(err) {
+		content, err = decodeLargeBlob(digest, data)
+	}
+	return len(content), err
+}
+
 // DecodeBlob is the inverse of EncodeBlob. It verifies the content against digest.
 func DecodeBlob(digest string, data []byte) ([]byte, error) {
-	content, err := getDecoder().DecodeAll(data, nil)
-	if errors.Is(err, zstd.ErrDecoderSizeExceeded) || errors.Is(err, zstd.ErrWindowSizeExceeded) {
-		largeBlobMutex.Lock()
-		defer largeBlobMutex.Unlock()
-		content, err = getLargeBlobDecoder().DecodeAll(data, nil)
+	content, err := decodeWith(getDecoder(), nil, digest, data)
+	if isTooLarge(err) {
+		return decodeLargeBlob(digest, data)
 	}
+	return content, err
+}
+
+func isTooLarge(err error) bool {
+	return errors.Is(err, zstd.ErrDecoderSizeExceeded) || errors.Is(err, zstd.ErrWindowSizeExceeded)
+}
+
+func decodeLargeBlob(digest string, data []byte) ([]byte, error) {
+	largeBlobMutex.Lock()
+	defer largeBlobMutex.Unlock()
+	return decodeWith(getLargeBlobDecoder(), nil, digest, data)
+}
+
+func decodeWith(decoder *zstd.Decoder, buffer []byte, digest string, data []byte) ([]byte, error) {
+	content, err := decoder.DecodeAll(data, buffer)
 	if err != nil {
 		return nil, fmt.Errorf("decompress blob %s: %w", digest, err)
 	}

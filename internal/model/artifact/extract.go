@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"cirrus.example/cirrus/internal/util/background"
 )
 
@@ -78,7 +80,14 @@ func (e *extraction) createEntries(ctx context.Context, fetch FetchFunc) error {
 			return err
 		}
 	}
-	return forEachIndex(ctx, len(e.Blobs), func(ctx context.Context, index int) error { return e.writeBlob(ctx, fetch, index) })
+	transferBytes := semaphore.NewWeighted(maxTransferBytes)
+	return forEachIndex(ctx, len(e.Blobs), func(ctx context.Context, index int) error {
+		if err := transferBytes.Acquire(ctx, e.Blobs[index].Size); err != nil {
+			return err
+		}
+		defer transferBytes.Release(e.Blobs[index].Size)
+		return e.writeBlob(ctx, fetch, index)
+	})
 }
 
 func (e *extraction) writeBlob(ctx context.Context, fetch FetchFunc, index int) error {
