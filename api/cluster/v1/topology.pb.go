@@ -725,8 +725,10 @@ type ShardRecord struct {
 	Spreads []*Spread `protobuf:"bytes,20,rep,name=spreads,proto3" json:"spreads,omitempty"`
 	// By name, when each host that may still have logs left replicas and holders. The feed omits it.
 	LeaveTimesUnixMillis map[string]int64 `protobuf:"bytes,21,rep,name=leave_times_unix_millis,json=leaveTimesUnixMillis,proto3" json:"leave_times_unix_millis,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The replica that was the home before its restart, and becomes it again afterwards.
+	ReturningHome string `protobuf:"bytes,22,opt,name=returning_home,json=returningHome,proto3" json:"returning_home,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardRecord) Reset() {
@@ -834,6 +836,13 @@ func (x *ShardRecord) GetLeaveTimesUnixMillis() map[string]int64 {
 		return x.LeaveTimesUnixMillis
 	}
 	return nil
+}
+
+func (x *ShardRecord) GetReturningHome() string {
+	if x != nil {
+		return x.ReturningHome
+	}
+	return ""
 }
 
 // Spread lists the hosts that one service uses beyond its home.
@@ -1149,7 +1158,7 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12:\n" +
 	"\x1alast_join_time_unix_micros\x18\x03 \x01(\x03R\x16lastJoinTimeUnixMicros\x125\n" +
 	"\x17expire_time_unix_millis\x18\x04 \x01(\x03R\x14expireTimeUnixMillis\x12\x1b\n" +
-	"\tmember_id\x18\x05 \x01(\x06R\bmemberId\"\xed\x03\n" +
+	"\tmember_id\x18\x05 \x01(\x06R\bmemberId\"\x94\x04\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
@@ -1162,7 +1171,8 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	" \x03(\tR\ajoining\x12\x18\n" +
 	"\aleaving\x18\v \x01(\tR\aleaving\x123\n" +
 	"\aspreads\x18\x14 \x03(\v2\x19.cirrus.cluster.v1.SpreadR\aspreads\x12o\n" +
-	"\x17leave_times_unix_millis\x18\x15 \x03(\v28.cirrus.cluster.v1.ShardRecord.LeaveTimesUnixMillisEntryR\x14leaveTimesUnixMillis\x1aG\n" +
+	"\x17leave_times_unix_millis\x18\x15 \x03(\v28.cirrus.cluster.v1.ShardRecord.LeaveTimesUnixMillisEntryR\x14leaveTimesUnixMillis\x12%\n" +
+	"\x0ereturning_home\x18\x16 \x01(\tR\rreturningHome\x1aG\n" +
 	"\x19LeaveTimesUnixMillisEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\f\x10\r\"d\n" +

@@ -130,7 +130,7 @@ func (l *placementLoop) updatePlacement(ctx context.Context) (planDuration time.
 			joiningCounts[name]++
 		}
 		shards[index] = placement.Shard{
-			Index: uint32(index), Replicas: record.GetReplicas(), Home: record.GetHome(), Standby: record.GetStandby(),
+			Index: uint32(index), Replicas: record.GetReplicas(), Home: record.GetHome(), Standby: record.GetStandby(), ReturningHome: record.GetReturningHome(),
 			Joining: record.GetJoining(), Leaving: record.GetLeaving(), KeepsLeaving: l.verifier.mustKeepLeaving(record), Holders: record.GetHolders(),
 		}
 	}
@@ -217,7 +217,7 @@ func (l *placementLoop) writeShards(ctx context.Context, shards []placement.Shar
 				continue
 			}
 			record := &clusterv1.ShardRecord{
-				Index: shard.Index, Replicas: shard.Replicas, Home: shard.Home, Standby: shard.Standby,
+				Index: shard.Index, Replicas: shard.Replicas, Home: shard.Home, Standby: shard.Standby, ReturningHome: shard.ReturningHome,
 				Joining: shard.Joining, Leaving: shard.Leaving, Holders: shard.Holders,
 			}
 			store.SetSpreads(record, previous.GetSpreads())

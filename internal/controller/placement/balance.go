@@ -9,7 +9,7 @@ func (p *planner) balanceShard(s *shard) {
 	if p.copyBudget > 0 && !p.hasSubstitutes && s.countStaying() == ReplicaCount && p.moveReplica(s) {
 		return
 	}
-	if s.moveDuty(homeDuty) {
+	if s.returnHome() || s.moveDuty(homeDuty) {
 		s.repairStandby()
 		return
 	}
@@ -52,16 +52,29 @@ func (p *planner) moveReplica(s *shard) bool {
 	return true
 }
 
+// returnHome gives the home back to the host that has restarted.
+func (s *shard) returnHome() bool {
+	returning := s.returningHome
+	if returning == nil || returning.condition != Available || returning.gainedDutyCount >= maxGainedDutiesPerPlan {
+		return false
+	}
+	returning.gainedDutyCount++
+	s.assignDuty(homeDuty, returning)
+	s.returningHome = nil
+	return true
+}
+
 // moveDuty gives duty to the replica that has it least often for its weight, if that evens out the load.
 func (s *shard) moveDuty(duty int) bool {
 	current := s.duties[duty]
-	if current == nil {
+	// Until a restarted host has its homes again, the counts of homes overstate the load of its substitutes and understate its own.
+	if current == nil || duty == homeDuty && current.borrowedHomeCount > 0 {
 		return false
 	}
 	best, bestGain := current, 0.0
 	for _, r := range s.replicas {
 		gain := computeMoveGain(current, current.dutyCounts[duty], r.host, r.dutyCounts[duty])
-		if r.condition == Available && r.host != s.duties[homeDuty] && gain > bestGain {
+		if r.condition == Available && r.host != s.duties[homeDuty] && (duty != homeDuty || r.lentHomeCount == 0) && gain > bestGain {
 			best, bestGain = r.host, gain
 		}
 	}

@@ -64,6 +64,9 @@ type Shard struct {
 	// Home and Standby are distinct replicas. Standby is empty if no other replica is alive.
 	Home    string
 	Standby string
+	// ReturningHome, unless empty, is the replica that lost the home to a restart. It gets this home back instead of any
+	// other, because each move of a home costs the suspended instances of its shard.
+	ReturningHome string
 	// Joining lists the replicas that have not caught up. The caller removes each once it has.
 	Joining []string
 	// Leaving, unless empty, is the replica to drop once Joining is empty.

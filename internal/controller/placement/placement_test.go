@@ -243,6 +243,40 @@ func TestRestartingHostHandsOverDutiesWithoutCopies(t *testing.T) {
 	}
 }
 
+func TestRestartMovesOnlyTheHomesOfThatHost(t *testing.T) {
+	for _, size := range []struct{ hostCount, shardCount int }{{2, 64}, {3, 64}, {3, 1024}, {30, 300}} {
+		c := newTestCluster(size.hostCount, 3, size.shardCount)
+		c.runUntilStable(t)
+		for index := range c.hosts {
+			previous := slices.Clone(c.shards)
+			c.movedHomeCount = 0
+			for _, condition := range []Condition{Draining, Dead, Available} {
+				c.hosts[index].Condition, c.hosts[index].MayReturn = condition, condition != Available
+				c.runUntilStable(t)
+			}
+			ownHomeCount := 0
+			for _, shard := range previous {
+				require.Equal(t, shard.Home, c.shards[shard.Index].Home, "%+v", size)
+				require.Empty(t, c.shards[shard.Index].ReturningHome)
+				if shard.Home == c.hosts[index].Name {
+					ownHomeCount++
+				}
+			}
+			require.Equal(t, 2*ownHomeCount, c.movedHomeCount, "%+v", size)
+		}
+	}
+}
+
+func TestHomeOfAHostThatDoesNotReturnIsBalancedAgain(t *testing.T) {
+	c := newTestCluster(6, 3, 60)
+	c.runUntilStable(t)
+	for _, mayReturn := range []bool{true, false} {
+		c.hosts[0].Condition, c.hosts[0].MayReturn = Dead, mayReturn
+		c.runUntilStable(t)
+		require.Equal(t, mayReturn, slices.ContainsFunc(c.shards, func(shard Shard) bool { return shard.ReturningHome != "" }))
+	}
+}
+
 func TestShardsSpanTwoZonesWhileFailedHostsMayReturn(t *testing.T) {
 	c := newTestCluster(60, 3, 3000)
 	c.runUntilStable(t)

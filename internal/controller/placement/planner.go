@@ -39,6 +39,8 @@ type host struct {
 	dutyCounts   [dutyCount]int
 	// gainedDutyCount counts the duties that balancing gave the host in this plan.
 	gainedDutyCount int
+	// lentHomeCount counts the shards whose returningHome the host is, and borrowedHomeCount those with one whose home it is.
+	lentHomeCount, borrowedHomeCount int
 	// tieBreaker and heapIndex belong to candidateIndex.
 	tieBreaker uint64
 	heapIndex  int
@@ -50,10 +52,11 @@ type replica struct {
 }
 
 type shard struct {
-	replicas  []replica
-	duties    [dutyCount]*host
-	leaving   *host
-	isChanged bool
+	replicas      []replica
+	duties        [dutyCount]*host
+	leaving       *host
+	returningHome *host
+	isChanged     bool
 	// keptHost is the leaving host of the input, if Shard.KeepsLeaving is set.
 	keptHost *host
 }
@@ -90,6 +93,9 @@ func newPlanner(hosts []Host, shards []Shard) *planner {
 				shard.leaving = host
 			} else {
 				host.replicaCount++
+			}
+			if name == input.ReturningHome {
+				shard.returningHome = host
 			}
 			switch name {
 			case input.Home:
@@ -210,6 +216,7 @@ func (s *shard) isQuiescent() bool {
 
 func (p *planner) exportShard(s *shard, previous Shard) Shard {
 	output := Shard{Index: previous.Index, Home: s.duties[homeDuty].getName(), Standby: s.duties[standbyDuty].getName(), Leaving: s.leaving.getName()}
+	output.ReturningHome = s.returningHome.getName()
 	for _, r := range s.replicas {
 		output.Replicas = append(output.Replicas, r.name)
 		if r.isJoining {

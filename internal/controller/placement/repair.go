@@ -64,8 +64,27 @@ func (p *planner) repairShard(s *shard) {
 	}
 	p.dropReplicas(s)
 	p.hasSubstitutes = p.hasSubstitutes || s.countStaying() > ReplicaCount
+	previousHome := s.duties[homeDuty]
 	s.repairHome()
+	s.updateReturningHome(previousHome)
 	s.repairStandby()
+}
+
+// updateReturningHome follows repairHome, and counts the result in the hosts.
+func (s *shard) updateReturningHome(previousHome *host) {
+	returning := s.returningHome
+	if returning == nil && previousHome != nil && previousHome.mayReturn {
+		returning = previousHome
+	}
+	isAwaited := func(r replica) bool { return r.host == returning && s.isStaying(r) && r.host != s.duties[homeDuty] }
+	if !slices.ContainsFunc(s.replicas, isAwaited) {
+		returning = nil
+	}
+	s.returningHome, s.isChanged = returning, s.isChanged || returning != s.returningHome
+	if returning != nil {
+		returning.lentHomeCount++
+		s.duties[homeDuty].borrowedHomeCount++
+	}
 }
 
 // addSubstitute gives a live replica to a shard whose replicas are all
