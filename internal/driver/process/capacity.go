@@ -36,6 +36,7 @@ const (
 // capacityMonitor samples the machine's memory on demand.
 type capacityMonitor struct {
 	readBytes func() (total, available int64)
+	loads     loadSampler
 
 	mutex        sync.Mutex
 	memory       driver.Memory

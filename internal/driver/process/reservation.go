@@ -5,6 +5,7 @@ package process
 import (
 	"fmt"
 	"math"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,8 +17,10 @@ import (
 const (
 	// idleResumeMemoryDivisor leaves memory for wakes: concurrent idle resumes together get this fraction of the headroom.
 	idleResumeMemoryDivisor = 2
-	// Loaded pages count both as used and as reserved until the next sample. The interval doubles, since an instance loads most pages early.
-	minLoadSampleInterval, maxLoadSampleInterval = 250 * time.Millisecond, 4 * time.Second
+	// A measurement of the loaded pages takes about a millisecond for each instance. So it only precedes a refusal,
+	// and the next one follows after minLoadSampleInterval, or loadSamplePauseFactor times its duration.
+	minLoadSampleInterval = 250 * time.Millisecond
+	loadSamplePauseFactor = 4
 )
 
 // reservation is the memory that an instance will use once it has loaded its saved pages. It loads them on demand,
@@ -25,7 +28,7 @@ const (
 type reservation struct {
 	monitor *capacityMonitor
 
-	// Guarded by monitor.mutex. The sizes are zero after releaseMemory.
+	// Guarded by monitor.mutex.
 	sizeBytes     int64
 	unloadedBytes int64 // part of monitor.reservedBytes
 	isIdleResume  bool  // sizeBytes is part of monitor.idleResumeBytes
@@ -33,6 +36,10 @@ type reservation struct {
 
 // reserveMemory fails unless sizeBytes are free above the reserve and all other reservations.
 func (m *capacityMonitor) reserveMemory(sizeBytes int64) (*reservation, error) {
+	return m.retryAfterSample(func() (*reservation, error) { return m.tryReserve(sizeBytes) })
+}
+
+func (m *capacityMonitor) tryReserve(sizeBytes int64) (*reservation, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.refreshLocked(m.reservedBytes + sizeBytes)
@@ -47,6 +54,10 @@ func (m *capacityMonitor) reserveMemory(sizeBytes int64) (*reservation, error) {
 // A single one must proceed on a full host, or the app would get no SIGTERM. So it requires only footprintBytes, and may use half of
 // the reserve. It reserves up to writableBytes, but leaves wakes as much as half of the reserve, whose other half absorbs them.
 func (m *capacityMonitor) reserveForIdleResume(footprintBytes, writableBytes int64) (*reservation, error) {
+	return m.retryAfterSample(func() (*reservation, error) { return m.tryReserveForIdleResume(footprintBytes, writableBytes) })
+}
+
+func (m *capacityMonitor) tryReserveForIdleResume(footprintBytes, writableBytes int64) (*reservation, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	total, available := m.readBytes()
@@ -64,6 +75,36 @@ func (m *capacityMonitor) reserveForIdleResume(footprintBytes, writableBytes int
 	return added, nil
 }
 
+// retryAfterSample repeats a refused attempt, because loaded pages count both as used and as reserved until they are measured.
+func (m *capacityMonitor) retryAfterSample(reserve func() (*reservation, error)) (*reservation, error) {
+	if added, err := reserve(); err == nil {
+		return added, nil
+	}
+	m.loads.deductLoadedBytes()
+	return reserve()
+}
+
+// loadSampler has the reservations whose instances run.
+type loadSampler struct {
+	instances sync.Map // from *reservation to *instance
+
+	mutex    sync.Mutex
+	nextTime time.Time
+}
+
+func (s *loadSampler) deductLoadedBytes() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	startTime := time.Now()
+	if startTime.Before(s.nextTime) {
+		return
+	}
+	for key, started := range s.instances.Range {
+		key.(*reservation).setLoadedBytes(measureAnonymousBytes(started.(*instance).sandbox))
+	}
+	s.nextTime = time.Now().Add(max(minLoadSampleInterval, loadSamplePauseFactor*time.Since(startTime)))
+}
+
 func newMemoryError(requiredBytes, freeBytes int64, limit string) error {
 	return fmt.Errorf("%w: the app needs %d MiB, and %d MiB are available above %s", driver.ErrNoCapacity, requiredBytes>>20, max(freeBytes, 0)>>20, limit)
 }
@@ -73,14 +114,13 @@ func (m *capacityMonitor) addReservationLocked(sizeBytes int64) *reservation {
 	return &reservation{monitor: m, sizeBytes: sizeBytes, unloadedBytes: sizeBytes}
 }
 
-// setLoadedBytes deducts the memory that a sample of the machine includes. It returns false once nothing is reserved.
-func (r *reservation) setLoadedBytes(loadedBytes int64) (isHeld bool) {
+// setLoadedBytes deducts the memory that a sample of the machine includes.
+func (r *reservation) setLoadedBytes(loadedBytes int64) {
 	r.monitor.mutex.Lock()
 	defer r.monitor.mutex.Unlock()
 	unloadedBytes := min(r.unloadedBytes, max(r.sizeBytes-loadedBytes, 0))
 	r.monitor.releaseLocked(r.unloadedBytes - unloadedBytes)
 	r.unloadedBytes = unloadedBytes
-	return unloadedBytes > 0
 }
 
 // endIdleResume returns the instance's part of the idle resumes' share. It is idempotent, and accepts a nil r.
@@ -104,19 +144,12 @@ func (r *reservation) releaseMemory() {
 	}
 }
 
-// trackLoadedBytes returns when started has exited, or nothing is reserved.
-func (r *reservation) trackLoadedBytes(started *instance) {
-	for interval := minLoadSampleInterval; ; interval = min(2*interval, maxLoadSampleInterval) {
-		select {
-		case <-started.exited:
-			r.releaseMemory()
-			return
-		case <-time.After(interval):
-		}
-		if !r.setLoadedBytes(measureAnonymousBytes(started.sandbox)) {
-			return
-		}
-	}
+// holdUntilExit returns when started has exited.
+func (r *reservation) holdUntilExit(started *instance) {
+	r.monitor.loads.instances.Store(r, started)
+	<-started.exited
+	r.monitor.loads.instances.Delete(r)
+	r.releaseMemory()
 }
 
 // countWritableBytes returns the size of the writable memory in saved, including that in its parent images.

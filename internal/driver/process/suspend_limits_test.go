@@ -108,10 +108,13 @@ http.server.HTTPServer(("", 8080), http.server.SimpleHTTPRequestHandler).serve_f
 	setAvailableMemory(t, monitor, minimumMemoryReserve+largeFootprintBytes)
 	reservation, err := monitor.reserveForIdleResume(largeFootprintBytes, 0)
 	require.NoError(t, err)
-	go reservation.trackLoadedBytes(app)
-	require.Eventually(t, func() bool { return getReservedBytes(monitor) <= largeFootprintBytes-64<<20 }, testTimeout, pollInterval)
+	go reservation.holdUntilExit(app)
+	require.Eventually(t, func() bool {
+		_, err := monitor.reserveMemory(2 * largeFootprintBytes)
+		return err != nil && getReservedBytes(monitor) <= largeFootprintBytes-64<<20
+	}, testTimeout, pollInterval, "a refusal must measure the loaded memory")
 	reservation.releaseMemory()
-	require.False(t, reservation.setLoadedBytes(0))
+	reservation.setLoadedBytes(0)
 	require.Zero(t, getReservedBytes(monitor))
 }
 
@@ -174,7 +177,10 @@ heap = bytearray(b"x") * (64 << 20)
 http.server.HTTPServer(("", 8080), http.server.SimpleHTTPRequestHandler).serve_forever()`
 	d := startDriver(t, Config{})
 	clone := restoreSnapshot(t, d, buildSnapshot(t, d, driver.BuildSpec{Command: []string{"python3", "-c", script}, StartMode: driver.StartClone}))
-	require.Never(t, func() bool { return getReservedBytes(d.capacity) < 48<<20 }, 2*maxWakeDuration, pollInterval)
+	require.Never(t, func() bool {
+		d.capacity.loads.deductLoadedBytes()
+		return getReservedBytes(d.capacity) < 48<<20
+	}, 2*maxWakeDuration, pollInterval)
 	clone.Stop(0)
 	require.Eventually(t, func() bool { return getReservedBytes(d.capacity) == 0 }, testTimeout, pollInterval)
 }
