@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"sync"
 	"testing"
 	"time"
 
@@ -230,6 +231,25 @@ func TestSuspendedInstanceOutlastsTheSurvivalDeadlineWithoutItsLocks(t *testing.
 	app.resumeInstance(suspended)
 	app.instance.Stop(0)
 	_ = waitForExit(t, app.instance) // The app also exits when it reads the close.
+}
+
+// stallingContext blocks the first call of Done, as a pause of the host process would.
+type stallingContext struct {
+	context.Context
+	stall func()
+}
+
+func (c stallingContext) Done() <-chan struct{} {
+	c.stall()
+	return c.Context.Done()
+}
+
+func TestStallOfTheHostDoesNotMakeAnIdleAppBusy(t *testing.T) {
+	t.Parallel()
+	app := startStatefulApp(t, driver.StartBoot)
+	suspended, err := app.trySuspend(stallingContext{t.Context(), sync.OnceFunc(func() { time.Sleep(suspensionIdleTimeout) })})
+	require.NoError(t, err)
+	suspended.Discard()
 }
 
 func TestSlowCheckpointLeavesTheAppRunning(t *testing.T) {
