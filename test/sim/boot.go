@@ -36,8 +36,8 @@ func (b *boot) endProcess() {
 	b.hasProcess = false
 }
 
-// recordRun makes the other boots of the service stale if b has a process. A request counts wherever it is served. Any other
-// run counts for a host whose records list the process of b in the shard: nothing else can tell it whom to ask.
+// recordRun makes the other boots of the service stale if b has a process. A request counts wherever it is served. Any
+// other run counts for a host whose records list the process of b in the shard: nothing else can tell it whom to ask.
 func (b *boot) recordRun(servesRequest bool) {
 	if !b.hasProcess {
 		return
@@ -48,7 +48,8 @@ func (b *boot) recordRun(servesRequest bool) {
 		isListed := node.ProcessID == source.processID && node.State < membership.Dead &&
 			slices.Contains(h.view.findShard(b.service.key).listServiceHosts(b.service.key), source.name)
 		for _, other := range h.suspender.boots {
-			isMissed := h == source && other.hasImage && !other.isClaimed || h != source && other.hasStarted && (servesRequest || isListed)
+			isMissed := h == source && other.hasImage && !other.isClaimed || h != source && other.hasStarted && (servesRequest ||
+				isListed)
 			other.hasMissedRun = other.hasMissedRun || other != b && other.service == b.service && isMissed
 		}
 	}
@@ -65,7 +66,8 @@ func (s *suspender) listStaleBoots(service *serviceHistory) []*boot {
 
 func (c *cluster) checkFreshness(w *wake, used *boot) {
 	if slices.Contains(w.staleBoots, used) {
-		c.reportViolation(StaleResume, "%s gives a request of %s to instance %d, which has missed a run", used.suspender.host.address, w.service.key, used.id)
+		c.reportViolation(StaleResume, "%s gives a request of %s to instance %d, which has missed a run",
+			used.suspender.host.address, w.service.key, used.id)
 	}
 }
 
@@ -110,7 +112,8 @@ func (b *boot) resume() suspension.ResumeResult {
 func (b *boot) stop(isDiscarded bool) {
 	s := b.suspender
 	if isDiscarded && !b.hasFailedResume || !isDiscarded && b.hasImage || b.isStopped {
-		s.host.cluster.reportViolation(MissingSignal, "%s ends instance %d of %s without exactly one SIGTERM: %+v", s.host.address, b.id, b.service.key, b)
+		s.host.cluster.reportViolation(MissingSignal, "%s ends instance %d of %s without exactly one SIGTERM: %+v",
+			s.host.address, b.id, b.service.key, b)
 	}
 	b.isStopped, b.hasImage = true, false
 	s.scheduleUpdate(100*time.Millisecond, func(state *suspension.State, now time.Duration) {
@@ -124,7 +127,8 @@ func (b *boot) stop(isDiscarded bool) {
 func (s *suspender) checkSignals() {
 	for _, b := range s.boots {
 		if b.hasImage || b.isStopped {
-			s.host.cluster.reportViolation(MissingSignal, "%s is drained, but has instance %d of %s: %+v", s.host.address, b.id, b.service.key, b)
+			s.host.cluster.reportViolation(MissingSignal, "%s is drained, but has instance %d of %s: %+v",
+				s.host.address, b.id, b.service.key, b)
 		}
 	}
 }

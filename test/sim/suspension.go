@@ -56,7 +56,9 @@ func (s *suspender) FindShard(key string) *escrow.Shard {
 // CheckRevision implements suspension.Records.
 func (s *suspender) CheckRevision(key string, revision naming.Revision) error {
 	for _, record := range s.host.view.services {
-		if record.Key == key && slices.ContainsFunc(record.Traffic, func(target *clusterv1.TrafficTarget) bool { return target.Revision == uint64(revision) }) {
+		if record.Key == key && slices.ContainsFunc(record.Traffic, func(target *clusterv1.TrafficTarget) bool {
+			return target.Revision == uint64(revision)
+		}) {
 			return nil
 		}
 	}

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	// idleResumeMemoryDivisor leaves memory for wakes: concurrent idle resumes together get this fraction of the headroom.
+	// idleResumeMemoryDivisor leaves memory for wakes: concurrent idle resumes together get this fraction of the
+	// headroom.
 	idleResumeMemoryDivisor = 2
 	// A measurement of the loaded pages takes about a millisecond for each instance. So it only precedes a refusal,
 	// and the next one follows after minLoadSampleInterval, or loadSamplePauseFactor times its duration.
@@ -51,8 +52,9 @@ func (m *capacityMonitor) tryReserve(sizeBytes int64) (*reservation, error) {
 
 // reserveForIdleResume is reserveMemory for a resume without requests. Several share half of the headroom.
 //
-// A single one must proceed on a full host, or the app would get no SIGTERM. So it requires only footprintBytes, and may use half of
-// the reserve. It reserves up to writableBytes, but leaves wakes as much as half of the reserve, whose other half absorbs them.
+// A single one must proceed on a full host, or the app would get no SIGTERM. So it requires only footprintBytes, and
+// may use half of the reserve. It reserves up to writableBytes, but leaves wakes as much as half of the reserve, whose
+// other half absorbs them.
 func (m *capacityMonitor) reserveForIdleResume(footprintBytes, writableBytes int64) (*reservation, error) {
 	return m.retryAfterSample(func() (*reservation, error) { return m.tryReserveForIdleResume(footprintBytes, writableBytes) })
 }
@@ -75,7 +77,8 @@ func (m *capacityMonitor) tryReserveForIdleResume(footprintBytes, writableBytes 
 	return added, nil
 }
 
-// retryAfterSample repeats a refused attempt, because loaded pages count both as used and as reserved until they are measured.
+// retryAfterSample repeats a refused attempt, because loaded pages count both as used and as reserved until they are
+// measured.
 func (m *capacityMonitor) retryAfterSample(reserve func() (*reservation, error)) (*reservation, error) {
 	if added, err := reserve(); err == nil {
 		return added, nil
@@ -106,7 +109,8 @@ func (s *loadSampler) deductLoadedBytes() {
 }
 
 func newMemoryError(requiredBytes, freeBytes int64, limit string) error {
-	return fmt.Errorf("%w: the app needs %d MiB, and %d MiB are available above %s", driver.ErrNoCapacity, requiredBytes>>20, max(freeBytes, 0)>>20, limit)
+	return fmt.Errorf("%w: the app needs %d MiB, and %d MiB are available above %s",
+		driver.ErrNoCapacity, requiredBytes>>20, max(freeBytes, 0)>>20, limit)
 }
 
 func (m *capacityMonitor) addReservationLocked(sizeBytes int64) *reservation {

@@ -132,7 +132,8 @@ func (i *Instance) executeStep(ctx context.Context, step startStep, spec driver.
 // on a wake takes it over. MarkIdle does no I/O, so the caller can order it before that wake.
 func (i *Instance) MarkIdle() { i.markIdle(nil) }
 
-// MarkUnhealthy replaces MarkIdle for an instance that must stop. symptom completes "the last idle instance" in the status.
+// MarkUnhealthy replaces MarkIdle for an instance that must stop. symptom completes "the last idle instance" in the
+// status.
 func (i *Instance) MarkUnhealthy(symptom string) { i.markIdle(errors.New(symptom)) }
 
 func (i *Instance) markIdle(symptom error) {

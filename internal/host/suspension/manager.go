@@ -1,5 +1,6 @@
 // Package suspension is the I/O shell around the state machine of package core/suspension. It serializes the calls to
-// that under one mutex, keeps its one timer, and executes its actions with the driver. Nothing under the mutex waits for I/O.
+// that under one mutex, keeps its one timer, and executes its actions with the driver. Nothing under the mutex waits
+// for I/O.
 package suspension
 
 import (

@@ -90,7 +90,9 @@ func TestHomeOfTheEarlierReleaseGetsItsNoticesAndAnswers(t *testing.T) {
 		finalNotice := requireMessages(notice, summary{escrow.KindShutdown, false})[0]
 		for _, acknowledged := range []escrow.Message{firstNotice, finalNotice} {
 			requireAnswer(true)
-			f.Receive("other", escrow.Message{Kind: escrow.KindStartAcknowledgement, StartingService: serviceKey, StartSequence: acknowledged.StartSequence})
+			f.Receive("other", escrow.Message{
+				Kind: escrow.KindStartAcknowledgement, StartingService: serviceKey, StartSequence: acknowledged.StartSequence,
+			})
 		}
 		requireAnswer(false)
 

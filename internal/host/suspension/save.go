@@ -100,7 +100,8 @@ func (a *app) suspendInSaveSlot(ctx context.Context, spec driver.SuspendSpec) (d
 func (a *app) acquireBudget(cost driver.SuspensionCost) error {
 	config, project := &a.manager.config, a.spec.Project
 	if !config.DiskBytes.TryAcquire(project, cost.DiskBytes) {
-		return fmt.Errorf("an image of %d bytes exceeds the project's share of the host's disk for suspended instances", cost.DiskBytes)
+		return fmt.Errorf("an image of %d bytes exceeds the project's share of the host's disk for suspended instances",
+			cost.DiskBytes)
 	}
 	if cost.ConnectionCount > 0 && !config.Connections.TryAcquire(project, int64(cost.ConnectionCount)) {
 		config.DiskBytes.Release(project, cost.DiskBytes)

@@ -41,7 +41,8 @@ func (n *noticeSender) hasPendingNotice() bool { return n.finalMark != 0 }
 
 // findRemoteHome returns "" if this host is the home, or the last known home can have no suspended instance.
 func (r *service) findRemoteHome() string {
-	if r.shard == nil || r.shard.Home == r.state.config.Name || !r.isMember && !r.state.peers.getOrCreatePeer(r.shard.Home).mayAdmit() {
+	if r.shard == nil || r.shard.Home == r.state.config.Name ||
+		!r.isMember && !r.state.peers.getOrCreatePeer(r.shard.Home).mayAdmit() {
 		return ""
 	}
 	return r.shard.Home
@@ -62,7 +63,8 @@ func (n *noticeSender) sendDueNotices(row *service, now time.Duration) {
 	previous := *n
 	n.activity, n.homeName = row.getActivity(), row.findRemoteHome()
 	n.reportsQueuedStop = slices.ContainsFunc(row.instances, func(i *instance) bool { return i.stop.wasLimited })
-	hasChanged := n.activity != previous.activity || n.homeName != previous.homeName || n.reportsQueuedStop != previous.reportsQueuedStop
+	hasChanged := n.activity != previous.activity || n.homeName != previous.homeName ||
+		n.reportsQueuedStop != previous.reportsQueuedStop
 	hasExited := n.activity == activityNone && previous.activity != activityNone
 	if n.homeName == "" || n.activity != activityNone {
 		n.finalMark = 0
@@ -136,7 +138,9 @@ func (r *service) receiveMessage(from *peer, message escrow.Message, now time.Du
 	case escrow.KindShutdown:
 		r.remoteStops.setReport(remoteStop{hostName: from.name, expiresAt: now + shutdownReportTimeout}, message.IsRunning)
 	case escrow.KindQueuedStop:
-		stop := remoteStop{hostName: from.name, isQueued: true, delay: min(message.StartDelay, queuedStopDelay), expiresAt: now + queuedStopReportTimeout}
+		stop := remoteStop{
+			hostName: from.name, isQueued: true, delay: min(message.StartDelay, queuedStopDelay), expiresAt: now + queuedStopReportTimeout,
+		}
 		if r.remoteStops.setReport(stop, message.StartDelay > 0); r.isAwake() {
 			r.remoteStops.notifyHosts(r)
 		}
@@ -154,7 +158,9 @@ type remoteStop struct {
 type remoteStopList []remoteStop
 
 func (l *remoteStopList) setReport(stop remoteStop, isPresent bool) {
-	*l = slices.DeleteFunc(*l, func(other remoteStop) bool { return other.hostName == stop.hostName && other.isQueued == stop.isQueued })
+	*l = slices.DeleteFunc(*l, func(other remoteStop) bool {
+		return other.hostName == stop.hostName && other.isQueued == stop.isQueued
+	})
 	if isPresent {
 		*l = append(*l, stop)
 	}

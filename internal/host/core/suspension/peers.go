@@ -18,8 +18,11 @@ const (
 )
 
 // maxProbeCounts has the states in which a host may admit requests. Each count leaves the controllers time to move a
-// failed host to the next state: otherwise the loss of a zone would make every other host resume and stop all its instances at once.
-var maxProbeCounts = map[clusterv1.NodeState]int{clusterv1.NodeState_NODE_STATE_ACTIVE: 5, clusterv1.NodeState_NODE_STATE_SUSPECT: 15}
+// failed host to the next state: otherwise the loss of a zone would make every other host resume and stop all its
+// instances at once.
+var maxProbeCounts = map[clusterv1.NodeState]int{
+	clusterv1.NodeState_NODE_STATE_ACTIVE: 5, clusterv1.NodeState_NODE_STATE_SUSPECT: 15,
+}
 
 // peer is what this host knows about another. All but name and record describe the process of record.
 type peer struct {
@@ -99,11 +102,14 @@ func (t *peerTable) applyRecords(update Update, now time.Duration) {
 	}
 	if len(update.Nodes) > 0 {
 		isActive := func(p *peer) bool { return p.record.GetState() == clusterv1.NodeState_NODE_STATE_ACTIVE }
-		hasSuccessor := slices.ContainsFunc(t.list, func(p *peer) bool { return isActive(p) && !p.record.Draining && p.record.Problem == "" })
+		hasSuccessor := slices.ContainsFunc(t.list, func(p *peer) bool {
+			return isActive(p) && !p.record.Draining && p.record.Problem == ""
+		})
 		self := t.getOrCreatePeer(t.state.config.Name)
 		t.isDrainedWithoutSuccessor = isActive(self) && self.record.Draining && !hasSuccessor
 	}
-	// A new home has received no notice of the earlier runs on other hosts, so it needs their run clocks before its first start.
+	// A new home has received no notice of the earlier runs on other hosts, so it needs their run clocks before its
+	// first start.
 	for _, shard := range update.Shards {
 		if shard.Home != t.state.config.Name {
 			continue
@@ -166,5 +172,7 @@ func (t *peerTable) deleteUsedFinalMarks() {
 
 // listFinalMarkReceivers omits the hosts that have no suspended instance, because they are fenced or exit too.
 func (t *peerTable) listFinalMarkReceivers() []*peer {
-	return slices.DeleteFunc(slices.Clone(t.list), func(p *peer) bool { return !p.needsFinalMarks || !p.mayAdmit() || p.finalProcessID != 0 })
+	return slices.DeleteFunc(slices.Clone(t.list), func(p *peer) bool {
+		return !p.needsFinalMarks || !p.mayAdmit() || p.finalProcessID != 0
+	})
 }

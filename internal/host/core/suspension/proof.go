@@ -24,9 +24,10 @@ var (
 
 // proof shows that no other host has run the service since an instance started.
 //
-// A failover cannot wait until its start notice reaches the home, so the home must ask before each resume. It asks every
-// process that could have got a slot: a host gets its slots from the home, which has then seen its record. Those of another
-// home come from a host that has promised a later ballot, which the answers show. Whatever the proof cannot exclude fails it.
+// A failover cannot wait until its start notice reaches the home, so the home must ask before each resume. It asks
+// every process that could have got a slot: a host gets its slots from the home, which has then seen its record. Those
+// of another home come from a host that has promised a later ballot, which the answers show. Whatever the proof cannot
+// exclude fails it.
 type proof struct {
 	// promise is the home's own when the instance started.
 	promise      escrow.Promise
@@ -97,7 +98,9 @@ func (p *proof) applyRecords(row *service, now time.Duration) {
 	p.dependencies = remaining
 	for _, name := range row.listOtherHosts() {
 		if host := row.state.peers.getOrCreatePeer(name); !host.isDead() && p.findDependency(host) == nil {
-			p.dependencies = append(p.dependencies, &dependency{peer: host, processID: host.record.GetProcessId(), baseline: host.runClock})
+			p.dependencies = append(p.dependencies, &dependency{
+				peer: host, processID: host.record.GetProcessId(), baseline: host.runClock,
+			})
 			row.state.peers.startProbes(now)
 		}
 	}
@@ -106,13 +109,17 @@ func (p *proof) applyRecords(row *service, now time.Duration) {
 // deleteFormerHosts follows a confirmed query. A host that has left the shard and has no instance cannot start one.
 func (p *proof) deleteFormerHosts(row *service) {
 	names := row.listOtherHosts()
-	p.dependencies = slices.DeleteFunc(p.dependencies, func(required *dependency) bool { return !slices.Contains(names, required.peer.name) })
+	p.dependencies = slices.DeleteFunc(p.dependencies, func(required *dependency) bool {
+		return !slices.Contains(names, required.peer.name)
+	})
 }
 
-// applyNotice takes a KindStart, whose StartSequence is a mark. A delayed one may describe a run before the instance's start.
+// applyNotice takes a KindStart, whose StartSequence is a mark. A delayed one may describe a run before the instance's
+// start.
 func (p *proof) applyNotice(from *peer, notice escrow.Message) {
 	required := p.findDependency(from)
-	if required == nil || notice.ProcessID != required.processID || notice.StartSequence == 0 || notice.StartSequence > required.baseline {
+	if required == nil || notice.ProcessID != required.processID || notice.StartSequence == 0 ||
+		notice.StartSequence > required.baseline {
 		p.fail(errRemoteRun)
 	}
 }
@@ -131,7 +138,9 @@ func (p *proof) applyAnswer(from *peer, answer escrow.Message, query *markQuery)
 }
 
 func (p *proof) isConfirmedBy(query *markQuery) bool {
-	return p.failure == nil && !slices.ContainsFunc(p.dependencies, func(required *dependency) bool { return required.confirmedQueryID != query.id })
+	return p.failure == nil && !slices.ContainsFunc(p.dependencies, func(required *dependency) bool {
+		return required.confirmedQueryID != query.id
+	})
 }
 
 // checkHosts returns the proof's failure, or an error for the first host for which isSilent is true.
@@ -147,14 +156,16 @@ func (p *proof) checkHosts(isSilent func(*peer) bool) error {
 // checkSuspension returns an error if a save would probably be wasted.
 func (p *proof) checkSuspension() error { return p.checkHosts((*peer).isUnresponsive) }
 
-// checkRetention returns an error if the instance cannot be resumed, or could hold a lock that one behind a partition needs.
+// checkRetention returns an error if the instance cannot be resumed, or could hold a lock that one behind a partition
+// needs.
 func (p *proof) checkRetention() error { return p.checkHosts((*peer).isPartitioned) }
 
 func newSilenceError(host *peer) error {
 	return fmt.Errorf("may have missed a run on host %s, which is unreachable or runs an earlier release", host.name)
 }
 
-// markQuery is one start's wait for answers. It follows the wake's request, and so every run that has answered an earlier one.
+// markQuery is one start's wait for answers. It follows the wake's request, and so every run that has answered an
+// earlier one.
 type markQuery struct {
 	id        uint64
 	sentCount int
@@ -172,7 +183,9 @@ func (q *markQuery) sendDueQueries(row *service, p *proof, now time.Duration) er
 		case q.sentCount == maxQueryCount || required.peer.isUnresponsive() && q.sentCount > 0:
 			return fmt.Errorf("it %w", newSilenceError(required.peer))
 		default:
-			row.state.sendMessage(required.peer.name, escrow.Message{Kind: escrow.KindMarkQuery, StartingService: row.key, StartSequence: q.id})
+			row.state.sendMessage(required.peer.name, escrow.Message{
+				Kind: escrow.KindMarkQuery, StartingService: row.key, StartSequence: q.id,
+			})
 		}
 	}
 	q.sentCount, q.nextAt = q.sentCount+1, now+queryInterval

@@ -131,7 +131,9 @@ func (r *service) listOtherHosts() []string {
 
 // isAwake reports whether the service has a start, a build or an instance for requests.
 func (r *service) isAwake() bool {
-	return len(r.starts) > 0 || slices.ContainsFunc(r.instances, func(i *instance) bool { return i.state == running || i.state == resuming })
+	return len(r.starts) > 0 || slices.ContainsFunc(r.instances, func(i *instance) bool {
+		return i.state == running || i.state == resuming
+	})
 }
 
 // isActive reports whether the service has anything but a suspended instance.

@@ -13,9 +13,11 @@ import (
 const (
 	// handoverTimeout bounds how long a start waits for the exit of a predecessor, which can store data or hold a lock.
 	handoverTimeout = 2 * time.Second
-	// queuedStopDelay is added to it if the predecessor has had to wait for memory. It covers a delivery and a default shutdown.
+	// queuedStopDelay is added to it if the predecessor has had to wait for memory. It covers a delivery and a default
+	// shutdown.
 	queuedStopDelay = 11 * time.Second
-	// abortTimeout bounds how long a start waits for a save to end. A boot beside the save would precede the saved app's SIGTERM.
+	// abortTimeout bounds how long a start waits for a save to end. A boot beside the save would precede the saved
+	// app's SIGTERM.
 	abortTimeout = 10 * time.Second
 	// maxUnannouncedDelay is how long a start waits for answers or an abort without DelayStart.
 	maxUnannouncedDelay = 50 * time.Millisecond
@@ -179,7 +181,8 @@ func (s *start) announceDelay(deadline, now time.Duration) {
 	}
 }
 
-// bootAfterPredecessors waits, for a bounded time unless the start is a build, until no predecessor can hold a lock or store data.
+// bootAfterPredecessors waits, for a bounded time unless the start is a build, until no predecessor can hold a lock or
+// store data.
 func (s *start) bootAfterPredecessors(now time.Duration) {
 	row := s.service
 	if s.query != nil {

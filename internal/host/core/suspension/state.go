@@ -158,15 +158,29 @@ func (s *State) TakeOutput(now time.Duration) Output {
 // host is in every proof before it gets its first slot.
 func (s *State) ApplyUpdate(update Update, now time.Duration) {
 	s.peers.applyRecords(update, now)
-	affected := s.listServices(update.ServiceKeys)
-	if len(update.Nodes)+len(update.Shards) > 0 || update.HasDroppedShards {
-		affected = s.listAllServices()
-	}
-	for _, row := range affected {
+	for _, row := range s.listServices(s.listAffectedKeys(update)) {
 		row.applyRecords(update.Shards, now)
 		row.advance(now)
 	}
 	s.peers.deleteUsedFinalMarks()
+}
+
+// listAffectedKeys sorts the keys, which keeps runs reproducible.
+func (s *State) listAffectedKeys(update Update) []string {
+	if len(update.Nodes)+len(update.Shards) == 0 && !update.HasDroppedShards {
+		return update.ServiceKeys
+	}
+	keys, changedShards := slices.Clone(update.ServiceKeys), map[uint32]bool{}
+	for _, shard := range update.Shards {
+		changedShards[shard.Index] = true
+	}
+	for key, row := range s.services {
+		if len(update.Nodes) > 0 || update.HasDroppedShards || row.shard == nil || changedShards[row.shard.Index] {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
 }
 
 // SetAdmissionDeadline takes the end of the host's lease, after which another host can become the
@@ -254,13 +268,8 @@ func (s *State) listServices(keys []string) (rows []*service) {
 	return rows
 }
 
-// listAllServices sorts the rows, which keeps runs reproducible.
-func (s *State) listAllServices() []*service {
-	return s.listServices(slices.Sorted(maps.Keys(s.services)))
-}
-
 func (s *State) advanceServices(now time.Duration) {
-	for _, row := range s.listAllServices() {
+	for _, row := range s.listServices(slices.Sorted(maps.Keys(s.services))) {
 		row.advance(now)
 	}
 }

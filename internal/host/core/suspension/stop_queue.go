@@ -51,7 +51,8 @@ func (q *stopQueue) enqueue(i *instance, now time.Duration) {
 	q.queued = append(q.queued, i)
 }
 
-// getStopPriority is highest if a successor may run before the SIGTERM. Kept connections are next, since they have a timeout.
+// getStopPriority is highest if a successor may run before the SIGTERM. Kept connections are next, since they have a
+// timeout.
 func (i *instance) getStopPriority() int {
 	switch {
 	case i.stop.hasRemoteSuccessor || i.service.isAwake():
@@ -145,7 +146,8 @@ func (q *stopQueue) pauseForMemory(now time.Duration) {
 	}
 }
 
-// handleExit frees the slot of a removed instance, and lets the first queued stop try the memory of a stop that has ended.
+// handleExit frees the slot of a removed instance, and lets the first queued stop try the memory of a stop that has
+// ended.
 func (q *stopQueue) handleExit(removed *instance) {
 	removed.stop.slotExpiresAt = 0
 	if removed.stop.cause != nil && removed.state == exiting {
