@@ -53,7 +53,7 @@ The archive's limit of 32 MiB for a suspension now covers an image's `/tmp`. It 
 | Code | For an image |
 | --- | --- |
 | The check of mapped system files, the retained copies and the source watch | Off. An image's file can have the path, size and time of the host's |
-| Residency | Off, since it maps the host's paths. A base needs a stub for it: a thread of the host must not wait for its own FUSE server |
+| Residency | Covers the files of a base, through a stub: a thread of the host must not wait for its own FUSE server. The stub opens only cached paths, so it cannot make the host rebuild a deleted base. Such a lookup also failed in 5 of 250 test runs while other sandboxes mounted, and in 1 of 400 with 16 immediate attempts, so a file is dropped only after ten failed refreshes. The gain under memory pressure is not measured |
 | The wrapper of `node` | Off, since BusyBox and older coreutils lack `env -S`. The preload in `NODE_OPTIONS` remains |
 | The layer of Python bytecode on the host's disk | Off, since that layer has one owner. Bytecode is part of the archive |
 | The search for V8's isolate generator | It assumes glibc's `malloc`, and found nothing silently. It now reports a hazard without glibc |

@@ -44,6 +44,5 @@ A guess is that ext4 has large folios here and FUSE has single pages. Lookups in
 
 ## Not tried
 
-- Keeping the used pages of a base in the page cache, as for `/usr`.
 - Storing the file pages that a wake uses in its working set, which is one sequential read.
 - The wrapper of `node` for an image whose `env` has `-S`.

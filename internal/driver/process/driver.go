@@ -122,7 +122,9 @@ func createDriver(config Config) (*Driver, error) {
 	if err := d.initialize(config); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
-	d.residency = residency.New(min(d.ReadMemory().TotalBytes/residentMemoryDivisor, maxResidentBytes))
+	d.residency = residency.New(min(d.ReadMemory().TotalBytes/residentMemoryDivisor, maxResidentBytes), func() residency.BaseLoader {
+		return d.pool.Load().NewBaseLoader()
+	})
 	go d.residency.Run(ctx, d.capacity.hasRoomForCaches)
 	return d, nil
 }

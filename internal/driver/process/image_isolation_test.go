@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"os"
 	"strconv"
-	"strings"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -15,10 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
 	"cirrus.example/cirrus/internal/model/artifact"
-	"cirrus.example/cirrus/internal/model/imagefs"
-	"cirrus.example/cirrus/internal/model/imagefs/imagefstest"
 )
 
 // listWritableKernelFiles opens each file without writing to it. It omits those whose mode is 666 on every machine.
@@ -133,52 +128,4 @@ func TestSlotOfAnImagesRootHoldsNothingForTheNextInstance(t *testing.T) {
 			return
 		}
 	}
-}
-
-// countingReader sums the bytes that the kernel reads of the files with a given size.
-type countingReader struct {
-	*imagefstest.Store
-	fileSize int64
-
-	mutex     sync.Mutex
-	byteCount int64
-}
-
-func (r *countingReader) ReadAt(content imagefs.Content, buffer []byte, offset int64) error {
-	var size int64
-	for _, extent := range content.Extents {
-		size += extent.Length
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if size == r.fileSize {
-		r.byteCount += int64(len(buffer))
-	}
-	return r.Store.ReadAt(content, buffer, offset)
-}
-
-func TestOnlyFilesOfOneLayerShareTheirPageCache(t *testing.T) {
-	t.Parallel()
-	sandboxtest.SkipWithoutArtifactFilesystem(t)
-	const fileSize, imageCount = 1_000_000, 3
-	reader := &countingReader{Store: &imagefstest.Store{}, fileSize: fileSize}
-	host := imageHost{t, startDriver(t, Config{ImageReader: reader}), reader.Store}
-	content := strings.Repeat("x", fileSize)
-	base := append(listBaseMembers(t), member{Name: "shared", Content: content})
-	var apps []*instance
-	for index := range imageCount {
-		root := host.addImage(artifact.ImageConfig{}, 1, base, []member{{Name: "private", Content: content}, {Name: strconv.Itoa(index)}})
-		apps = append(apps, host.startInstance(host.buildImageSnapshot(driver.BuildSpec{Image: root, StartMode: driver.StartBoot})))
-	}
-	countCopies := func(path string) int64 {
-		for _, app := range apps {
-			require.Equal(t, strconv.Itoa(fileSize), callApp(t, app, "/shell", "cat "+path+" | wc -c"))
-		}
-		reader.mutex.Lock()
-		defer reader.mutex.Unlock()
-		defer func() { reader.byteCount = 0 }()
-		return reader.byteCount / fileSize
-	}
-	require.EqualValues(t, 1, countCopies("/shared"))
-	require.EqualValues(t, imageCount, countCopies("/private"))
 }

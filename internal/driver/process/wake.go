@@ -62,12 +62,13 @@ func (d *Driver) finishWake(woken *instance) {
 }
 
 func (d *Driver) addResidentPages(woken *instance) {
-	if woken.origin.spec.Image != nil { // Its paths are not the host's.
-		return
-	}
 	visitedCount := 0
 	visitProcesses(woken.sandbox, func(process appProcess) bool {
-		d.residency.AddProcess(process.pid, d.isSystemFile)
+		if woken.origin.spec.Image != nil {
+			d.residency.AddImageProcess(process.pid, woken.sandbox.FindBaseFile)
+		} else {
+			d.residency.AddProcess(process.pid, d.isSystemFile)
+		}
 		visitedCount++
 		return visitedCount < maxSampledProcesses
 	})

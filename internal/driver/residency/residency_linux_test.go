@@ -28,9 +28,9 @@ func useFile(t *testing.T, cache *Cache, path string) {
 }
 
 func TestUsedPagesAreMappedUntilTheirFileIsReplaced(t *testing.T) {
-	cache, path := New(fileSize), filepath.Join(t.TempDir(), "runtime")
+	cache, path := New(fileSize, nil), filepath.Join(t.TempDir(), "runtime")
 	useFile(t, cache, path)
-	cache.refreshPages()
+	cache.RefreshPages()
 	memory, err := procfs.OpenMemory(os.Getpid())
 	require.NoError(t, err)
 	defer memory.Close()
@@ -41,18 +41,39 @@ func TestUsedPagesAreMappedUntilTheirFileIsReplaced(t *testing.T) {
 	require.Equal(t, []image.Range{expected}, pages.File)
 
 	require.NoError(t, os.Truncate(path, 0))
-	cache.refreshPages()
+	cache.RefreshPages()
 	require.NoError(t, os.Remove(path))
-	cache.refreshPages()
+	cache.RefreshPages()
 	require.Empty(t, cache.files)
 	require.Zero(t, cache.blockCount)
 }
 
 func TestBudgetEvictsTheLeastRecentlyUsedFile(t *testing.T) {
-	cache, directory := New(2*fileSize), t.TempDir()
+	cache, directory := New(2*fileSize, nil), t.TempDir()
 	for _, name := range []string{"node", "python", "node", "java"} {
 		useFile(t, cache, filepath.Join(directory, name))
 	}
 	require.Len(t, cache.files, 2)
 	require.NotContains(t, cache.files, filepath.Join(directory, "python"))
+}
+
+// failingLoader cannot load any file.
+type failingLoader struct{}
+
+func (failingLoader) LoadPages(string, []image.Range) error { return os.ErrNotExist }
+func (failingLoader) Close()                                {}
+
+func TestBaseFileIsDroppedAfterRepeatedFailures(t *testing.T) {
+	executable, err := os.Executable()
+	require.NoError(t, err)
+	cache := New(fileSize, func() BaseLoader { return failingLoader{} })
+	cache.AddImageProcess(os.Getpid(), func(path string) (BaseFile, bool) {
+		return BaseFile{Path: "base/runtime", Size: fileSize}, path == executable
+	})
+	for range MaxFailureCount {
+		require.Contains(t, cache.files, "base/runtime")
+		cache.RefreshPages()
+	}
+	require.Empty(t, cache.files)
+	require.Zero(t, cache.blockCount)
 }

@@ -96,6 +96,9 @@ func (f *Filesystem) OpenTree(tree Tree) (int, error) {
 	return f.mount.OpenEntry(name, unix.O_PATH|unix.O_DIRECTORY)
 }
 
+// NewPageLoader is fusemount.Mount.NewPageLoader.
+func (f *Filesystem) NewPageLoader() *fusemount.PageLoader { return f.mount.NewPageLoader() }
+
 func (f *Filesystem) countOpening(name string, tree Tree, change int) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
