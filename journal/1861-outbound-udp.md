@@ -22,6 +22,11 @@ A closed or denied port is reported by ICMP, so a resolver with a fixed server s
 
 - A flow is not a connection: it neither delays a suspension nor is kept through one. A NAT also forgets a silent flow, so a correct UDP client already tolerates that.
 - Clients that open a socket for each datagram would exhaust the host's ports within the 2 minutes that RFC 4787 asks for. So the 257th flow replaces the least recently used one, and a project gets at most three quarters of the ports.
-- The end of a sandbox waits up to 200 ms for its queued datagrams, because metrics are often flushed at SIGTERM.
+- The end of a sandbox waits up to 2 s for its queued datagrams, because metrics are often flushed at SIGTERM.
+
+## A wrong guess
+
+The first version kept the default receive buffer. The loopback device cannot make a sender wait, as a real interface's queue does, so only 256 to 860 of a burst of 1,000 StatsD datagrams arrived, in 15 of 15 bursts, and nothing was logged.
+The queue now holds one second of small datagrams at the rate limit, and an overflow is logged. Without root, `net.core.rmem_max` bounds it.
 
 Throughput was not measured.

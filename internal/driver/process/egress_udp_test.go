@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,8 +45,15 @@ func TestOutboundDatagrams(t *testing.T) {
 		return
 	}
 	const remote, routerAddress = sandboxtest.RemoteAddress, "198.51.100.10"
+	const burstCount = 450 // more than a default queue holds, and less than twice the default net.core.rmem_max does
 	var metrics, atRouter <-chan string
+	var burstServer *net.UDPConn
 	sandboxtest.AddRemoteMachine(t, func() {
+		var err error
+		burstServer, err = net.ListenUDP("udp", &net.UDPAddr{Port: 8126})
+		require.NoError(t, err)
+		t.Cleanup(func() { burstServer.Close() })
+		require.NoError(t, burstServer.SetReadBuffer(1<<20))
 		sandboxtest.AddAddress(t, sandboxtest.RemoteDevice, routerAddress)
 		echoDatagrams(t, remote+":7000")
 		metrics, atRouter = echoDatagrams(t, remote+":8125"), echoDatagrams(t, routerAddress+":443")
@@ -82,6 +90,20 @@ except OSError as error:
 	assert.Empty(t, atHost)
 	assert.Empty(t, atRouter)
 	assert.False(t, restored.(*instance).HasOutboundConnection(), "a flow must not count as a connection")
+
+	const sendBurst = `python3 -c '
+import socket
+s = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+for _ in range(%d): s.sendto(bytes(%d), ("` + remote + `", 8126))'`
+	callApp(t, restored, "/shell", fmt.Sprintf(sendBurst, burstCount, 15))
+	require.NoError(t, burstServer.SetReadDeadline(time.Now().Add(testTimeout)))
+	for index := range burstCount {
+		_, err := burstServer.Read(make([]byte, 100))
+		require.NoError(t, err, "datagram %d of a burst", index)
+	}
+	require.NotContains(t, output.String(), "datagrams were dropped")
+	callApp(t, restored, "/shell", fmt.Sprintf(sendBurst, 20_000, 60_000))
+	require.Eventually(t, func() bool { return strings.Contains(output.String(), "datagrams were dropped") }, testTimeout, pollInterval)
 
 	const sendAtExit = `python3 -c '
 import os, signal, socket

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
@@ -28,9 +29,12 @@ const (
 	// datagramsPerSecond bounds each direction. A datagram counts once for each started datagramUnitBytes.
 	datagramsPerSecond = 10_000
 	datagramUnitBytes  = 1500
-	// datagramQueueBytes is the receive buffer of a flow's socket.
-	datagramQueueBytes = 64 << 10
-	maxDatagramBytes   = 1 << 16
+	// sendQueueBytes holds the app's bursts, since the loopback device cannot make a sender wait.
+	// The kernel doubles it and counts about 830 bytes for a small datagram, so it holds datagramsPerSecond of those.
+	sendQueueBytes = 4 << 20
+	// replyQueueBytes is the receive buffer of a flow's socket. Doubled, it exceeds the default of the app's own.
+	replyQueueBytes  = 128 << 10
+	maxDatagramBytes = 1 << 16
 )
 
 // datagramAddress is the target of the transparent-proxy rule for UDP. It is not proxyAddress, so that DNS queries have their own queue.
@@ -45,6 +49,7 @@ type datagramRelay struct {
 	// goroutineCount includes flows that are closed, but may still send a reply into the namespace.
 	goroutineCount atomic.Int32
 	replyLimiter   *rate.Limiter
+	dropCount      uint32 // of socket; only forwardDatagram uses it
 
 	mutex sync.Mutex
 	flows map[flow]*datagramFlow
@@ -57,6 +62,9 @@ type datagramFlow struct {
 }
 
 func configureDatagramSocket(socket int) error {
+	// Only a host with root may exceed net.core.rmem_max.
+	_ = unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_RCVBUF, sendQueueBytes)
+	_ = unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, sendQueueBytes)
 	return errors.Join(
 		unix.SetsockoptInt(socket, unix.SOL_IP, unix.IP_TRANSPARENT, 1),
 		unix.SetsockoptInt(socket, unix.SOL_IP, unix.IP_RECVORIGDSTADDR, 1),
@@ -74,8 +82,12 @@ func (r *datagramRelay) forwardDatagram() (unitCount int) {
 	length, controlLength, _, source, err := r.socket.(*net.UDPConn).ReadMsgUDPAddrPort(buffer[:], control)
 	messages, _ := unix.ParseSocketControlMessage(control[:controlLength]) // The kernel wrote them.
 	owner := r.endpoint.assignment.Load()
+	newDropCount := r.countNewDrops() // also without an owner, so that the next one is not told
 	if err != nil || len(messages) == 0 || owner == nil || owner.IsIsolated {
 		return 1
+	}
+	if newDropCount > 0 {
+		owner.writeNotice("datagrams were dropped: the instance sends more than %d a second, or too many at once", datagramsPerSecond)
 	}
 	address, _ := unix.ParseOrigDstAddr(&messages[0])
 	destination, isIPv4 := address.(*unix.SockaddrInet4)
@@ -97,6 +109,24 @@ func (r *datagramRelay) forwardDatagram() (unitCount int) {
 		_, _ = remote.Write(buffer[:length]) // The error was that of an earlier datagram.
 	}
 	return unitCount
+}
+
+// countNewDrops returns how many datagrams have overflowed the socket's queue since the last call.
+func (r *datagramRelay) countNewDrops() (count uint32) {
+	poller, err := r.socket.(*net.UDPConn).SyscallConn()
+	if err != nil {
+		return 0
+	}
+	_ = poller.Control(func(descriptor uintptr) { // fails after Close
+		var counters [unix.SK_MEMINFO_VARS]uint32
+		size := uint32(unsafe.Sizeof(counters))
+		_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, descriptor, unix.SOL_SOCKET, unix.SO_MEMINFO,
+			uintptr(unsafe.Pointer(&counters)), uintptr(unsafe.Pointer(&size)), 0)
+		if errno == 0 {
+			count, r.dropCount = counters[unix.SK_MEMINFO_DROPS]-r.dropCount, counters[unix.SK_MEMINFO_DROPS]
+		}
+	})
+	return count
 }
 
 // findSocket returns nil if key has no flow.
@@ -140,7 +170,7 @@ func (r *datagramRelay) openFlow(owner *assignment, key flow) (*net.UDPConn, err
 		release()
 		return nil, err
 	}
-	_ = remote.SetReadBuffer(datagramQueueBytes) // fails after Close
+	_ = remote.SetReadBuffer(replyQueueBytes) // fails after Close
 	opened := &datagramFlow{flow: key, remote: remote}
 	r.addFlow(opened)
 	r.endpoint.activity.recordEvent(func() {})
