@@ -20,8 +20,10 @@ events last 14 hours, and would otherwise displace last week's failure of a host
 Controllers have no state in the store, so the leader polls them. A controller writes these events only once the recorders
 have confirmed the store, so that it adds no revision to one that was rolled back.
 
+With 100,000 events, reading the last 200 took 1.2 ms, a search without a match 240 ms, and trimming 4,000 took 47 ms (one run).
+
 ## Alert rules
 
-`promtool test rules` passed at first for a healthy cluster, and the test that every rule fires then showed why: without
-`interval`, version 2.42 evaluated no rule against any sample. An end-to-end test also requires that a real cluster
+`promtool test rules` passed at first for a healthy cluster, but only because no rule could fire: with version 2.42,
+a test needs its own `interval`. The test that every rule fires showed that. An end-to-end test also requires that a real cluster
 exports each series that a rule names.
