@@ -1,12 +1,15 @@
 package images
 
 import (
+	"errors"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/model/artifact"
 	"cirrus.example/cirrus/test/harness"
 )
 
@@ -38,6 +41,22 @@ func TestHostKeepsOneCopyOfEachLayerUntilItIsUnused(t *testing.T) {
 	require.Equal(t, "image", getPythonStatus(t, cluster, "python.second").Greeting)
 	cluster.RunCommand(t, "delete", "python", "--project", "second")
 	harness.WaitUntil(t, "the host has no file of the base", func() bool { return countFiles("*/_bases.*")[0] == 0 })
+}
+
+func TestChangedLayerSharesItsOtherBlobsWithThePreviousOne(t *testing.T) {
+	cluster := startCluster(t)
+	image, directory, content := saveImage(t, "static"), t.TempDir(), strings.Repeat("unchanged", 1<<18)
+	writeFile(t, directory+"/library", content)
+	for _, version := range []string{"first", "second"} {
+		writeFile(t, directory+"/version", version)
+		cluster.RunCommand(t, "deploy", "web", directory, "--image", image)
+	}
+	paths := listHostFiles(t, cluster, "artifacts/*/"+artifact.ComputeDigest([]byte(content)))
+	require.Len(t, paths, 2)
+	first, firstError := os.Stat(paths[0])
+	second, secondError := os.Stat(paths[1])
+	require.NoError(t, errors.Join(firstError, secondError))
+	require.True(t, os.SameFile(first, second))
 }
 
 func TestCorruptFilesOfAnImageAreRepaired(t *testing.T) {
