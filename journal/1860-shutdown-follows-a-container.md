@@ -25,7 +25,7 @@ The final code ran 61 scripts with a timeout of 8 s: container signals completed
 ## What it costs
 
 - In five scripts the app's own wrappers signal the server twice: one signals its process group, as dumb-init and GNU `timeout` do, and another forwards. A server that dies of a second SIGTERM loses its flush, as in a container.
-  The old pause merged the two signals. The tests now use a server that tolerates the second one, under both rules.
+  The old pause merged the two signals. One test shows that such a server dies under both rules, and another that a server which tolerates the second signal flushes under both.
 - A worker without a handler that flushes at the end of its input is signalled at the server's exit.
 - 18 scripts in which a shell with a trap waits for a foreground server now take the whole timeout, as in a container, where they then lose the flush. The log names the remedy, `exec`.
 - The longest shutdown is 58 s instead of 55, still within the 60 s in which an idle service must be gone.

@@ -205,6 +205,35 @@ func TestProcessBelowAWaitingWrapperGetsSIGTERMBeforeSIGKILL(t *testing.T) {
 	}, func(app driver.Instance) { app.Stop(5 * time.Second) })
 }
 
+// The group's signal and the forwarded one are two, and the second kills the server before its flush.
+func TestWrappersThatSignalTwiceEndTheServerAsInAContainer(t *testing.T) {
+	const wrapper = `node -e '
+const server = "http.createServer((_, r) => r.end(\"served\")).listen(process.env.PORT);" +
+  "process.once(\"SIGTERM\", () => { setTimeout(console.log, 30000, \"flushed\"); setImmediate(() => process.send(0)); })";
+const child = child_process.spawn("node", ["-e", server], {stdio: [0, 1, 2, "ipc"]});
+process.on("SIGTERM", () => {});
+child.on("message", () => child.kill()).on("exit", (_, signal) => console.log("server died of", signal));'`
+	const died = "server died of SIGTERM\n"
+	checkShutdowns(t, map[string]shutdownCase{
+		"shell that signals its group": {`trap 'trap "" TERM; kill 0; wait' TERM; ` + wrapper + " & wait", died},
+		"init that signals a group":    {"exec python3 init.py " + wrapper, died},
+		"init that reads a signalfd":   {"USE_SIGNALFD=1 exec python3 init.py " + wrapper, died},
+		"GNU timeout":                  {"exec timeout 1d " + wrapper, died},
+	}, stopLikeAContainer, stopWithoutTimeout)
+}
+
+// These are cases of the tests above, for which the host's late signal gives less than the whole timeout.
+func TestContainerGivesNoSignalBelowAWaitingWrapper(t *testing.T) {
+	checkShutdowns(t, map[string]shutdownCase{
+		"worker that gets no signal":  {"trap 'kill $!; wait' TERM; node worker.js on 0 & " + waitForWorker + "node server.js & wait", flushed},
+		"server that closes its pipe": {`echo started; exec bash -c 'trap : TERM; node server.js >&2 | sleep 600; true'`, "started\n"},
+		"worker that flushes at EOF":  {`echo started; trap : TERM; node server.js | cat; true`, "started\n"},
+	}, func(app driver.Instance) {
+		stopLikeAContainer(app)
+		time.AfterFunc(5*time.Second, func() { app.Stop(0) })
+	})
+}
+
 func TestOnlyTheMainProcessIsSignalledWhileItRuns(t *testing.T) {
 	checkShutdowns(t, map[string]shutdownCase{
 		"server and worker": {
