@@ -37,6 +37,11 @@ A name such as "the `clients` tester" is the role of a model that tested one par
 - 481 [Reuse for busy apps with a keep-alive of 5 s](481-reuse-with-a-short-keep-alive.md)
 - 483 [A second event loop, and four instances](483-net-utilization.md)
 - 484 [A host had lost half of its peak throughput](484-admission-mutex.md)
+- 1760 [Conditional request fields pass unchanged](1760-conditional-fields-pass-unchanged.md)
+- 1761 [Each client keeps its app connection, and the kernel proves a resend safe](1761-app-connections-are-kept-with-proof.md)
+- 1762 [A paused download is an open stream](1762-unsent-output-is-an-open-stream.md)
+- 1763 [The test of a distant upload asserted a speed](1763-distant-upload-test-asserted-speed.md)
+- 1780 [The router decided one thing in several places](1780-one-decision-per-connection.md)
 
 ## The cap and load control
 
@@ -113,6 +118,13 @@ A name such as "the `clients` tester" is the role of a model that tested one par
 - 460 [What the slowest wakes wait for](460-slowest-wakes.md)
 - 461 [The priority of wakes](461-priority-of-wakes.md)
 - 462 [Each wake target, measured](462-wake-targets.md)
+- 1740 [A restore delivers a peer's close before overdue timers](1740-a-restore-delivers-the-close-first.md)
+- 1741 [The monotonic clock gained about 5 ms at each resume](1741-monotonic-clock-gained-at-each-resume.md)
+- 1742 [Failing exits stay intercepted](1742-failing-exits-stay-intercepted.md)
+- 1743 [Booted instances get a smaller seccomp filter](1743-booted-instances-get-a-smaller-filter.md)
+- 1744 [Conversions keep MADV_DONTFORK and ignore mlockall](1744-conversions-keep-dontfork-and-ignore-mlockall.md)
+- 1745 [A loss of process events disregards earlier exits](1745-lost-events-disregard-earlier-exits.md)
+- 1746 [New threads of Go queue behind the guarded calls](1746-new-go-threads-queue-behind-guarded-calls.md)
 
 ## Start modes, cloning and suspension
 
@@ -144,6 +156,9 @@ A name such as "the `clients` tester" is the role of a model that tested one par
 - 441 [What made a suspended app boot without a fault](441-causes-of-boots.md)
 - 442 [Keeping unchanged pages where they are](442-intermediate-bases.md)
 - 443 [Clone, boot or resume, and the targets of suspension](443-when-to-suspend.md)
+- 1700 [Clone only on request](1700-single-use-images.md)
+- 1701 [No guesses about sleeping and loading threads](1701-no-guesses-about-sleeping-threads.md)
+- 1702 [Start further boots in parallel](1702-parallel-boots.md)
 
 ## Sandboxes
 
@@ -157,6 +172,12 @@ A name such as "the `clients` tester" is the role of a model that tested one par
 - 281 [SIGTERM under wrappers](281-shutdown-under-wrappers.md)
 - 282 [An outbound connect that can fail, and the egress policy](282-outbound-connect.md)
 - 283 [Limits for each project on a host](283-project-limits-on-hosts.md)
+- 1800 [An image as the root of a sandbox](1800-image-as-the-root.md)
+- 1801 [65,536 users for each sandbox](1801-users-of-a-sandbox.md)
+- 1802 [The wake of an image](1802-image-wake-times.md)
+- 1803 [Pseudoterminals, and the host's configuration files](1803-terminals-and-packaged-configuration.md)
+- 1860 [Shutdown follows a container's rule](1860-shutdown-follows-a-container.md)
+- 1861 [Outbound UDP](1861-outbound-udp.md)
 
 ## Membership and placement
 
@@ -168,6 +189,7 @@ A name such as "the `clients` tester" is the role of a model that tested one par
 - 231 [Telling a clone from a restart](231-clones.md)
 - 350 [Splitting shards](350-splitting-shards.md)
 - 351 [A budget for copies, host weights, and tombstones](351-copy-budget-weights-and-tombstones.md)
+- 1781 [Silence was taken as proof](1781-silence-proves-nothing.md)
 
 ## The store and artifacts
 
@@ -184,6 +206,9 @@ A name such as "the `clients` tester" is the role of a model that tested one par
 - 352 [The store with ten revisions for each service](352-store-size.md)
 - 316 [A controller exited on the disk of a replaced member](316-disk-of-a-replaced-member.md)
 - 420 [Deploy throughput, blob reads and the controller's restart](420-deploy-throughput.md)
+- 1785 [The collector deleted the artifact of a slow deploy](1785-collector-deleted-the-artifact-of-a-slow-deploy.md)
+- 1820 [How an image is stored and merged](1820-image-format.md)
+- 1821 [Records of layers, bases, and the upgrade to images](1821-image-records-and-bases.md)
 
 ## Deploys, the API and tenancy
 
@@ -198,6 +223,12 @@ A name such as "the `clients` tester" is the role of a model that tested one par
 - 251 [State belongs to an identity, not to a name](251-identities.md)
 - 252 [What a deploy inherits](252-secrets-and-file-keys.md)
 - 253 [What an upload contains](253-upload-filter.md)
+- 1782 [A usage report keeps its identity](1782-usage-reports-keep-their-identity.md)
+- 1783 [An ambiguous secret needs its user's decision](1783-ambiguous-secrets-need-a-decision.md)
+- 1784 [Assumptions about ACME, S3, PROXY and systemd](1784-outside-services.md)
+- 1840 [Who counts a request, and where the counts live](1840-service-metrics.md)
+- 1841 [The console's libraries](1841-console-libraries.md)
+- 1842 [The event log](1842-event-log.md)
 
 ## Checking the promises
 
