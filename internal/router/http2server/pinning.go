@@ -73,6 +73,16 @@ func (c *connection) releasePin(service string) {
 	}
 }
 
+// expirePin is releasePin for a revision that will be pruned. A connection that
+// can close without losing a response does so, as at its idle timeout.
+func (c *connection) expirePin(service string) {
+	if c.goAwayDefect.failsOpenStreams() && len(c.streams) == 0 {
+		c.announceGoAway()
+	} else {
+		c.releasePin(service)
+	}
+}
+
 // releaseSiblings does nothing unless s is the first stream of its service.
 func (s *stream) releaseSiblings(refusalCode failure.Code) {
 	if !s.isFirst {

@@ -124,7 +124,7 @@ func (s *Server) Drain() { s.StartDrain((*connection).announceGoAway) }
 func (s *Server) ReleasePins(expiring dispatch.ExpiringRevisions) {
 	s.VisitConnections(func(open *connection) {
 		for _, service := range open.pins.ListExpiring(expiring) {
-			open.releasePin(service)
+			open.expirePin(service)
 		}
 	})
 }

@@ -166,3 +166,22 @@ func TestOnlyConnectionsOfExpiringRevisionsClose(t *testing.T) {
 	require.Equal(t, "r102", withTraffic.SendText(routertest.GetRequest).ReadResponse().Header.Get("Cirrus-Revision"))
 	require.Equal(t, "r105", recent.SendText(routertest.GetRequest).ReadResponse().Header.Get("Cirrus-Revision"))
 }
+
+func TestIdleConnectionOfAnExpiringRevisionClosesDespiteAGoAwayDefect(t *testing.T) {
+	for _, userAgent := range []string{"undici", "python-httpx/0.23.3"} {
+		f := routertest.Start(t, routertest.WriteOK)
+		startSplit(f.Hosts[0], func(forwarder.Request) bool { return false })
+		client := newFrameClient(t, f)
+		client.sendHead(1, true, "user-agent", userAgent)
+		require.Equal(t, "HEADERS 200", client.readEvent())
+		for isEnded := false; !isEnded; {
+			isEnded = readFrameOfType[*http2.DataFrame](client).StreamEnded()
+		}
+		f.Ingress.ReleasePins(dispatch.ExpiringRevisions{"app": {MinRecentRevision: 200}})
+		var err error
+		for err == nil {
+			_, err = client.ReadFrame()
+		}
+		require.ErrorIs(t, err, io.EOF)
+	}
+}
