@@ -36,6 +36,9 @@ type Inspector interface {
 	// WatchForCrash must precede a request on the connection from client. It does not block.
 	WatchForCrash(client netip.AddrPort) CrashWatch
 
+	// IsForkingServer reports whether an open connection may occupy a process of its own. It does not block.
+	IsForkingServer() bool
+
 	// ForksPerConnection reports whether WaitForWorker must precede each request, because the app seems
 	// to start a process for each connection, which a CrashWatch could otherwise miss. It does not block.
 	ForksPerConnection() bool

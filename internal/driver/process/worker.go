@@ -60,6 +60,9 @@ type workerHistory struct {
 	hasLongLivedWorker atomic.Bool
 }
 
+// IsForkingServer implements driver.Inspector.
+func (i *instance) IsForkingServer() bool { return i.snapshot.manifest.IsForkingServer }
+
 // ForksPerConnection implements driver.Inspector.
 func (i *instance) ForksPerConnection() bool {
 	return i.snapshot.manifest.IsForkingServer && !i.crashes.SeesEveryProcess() && !i.workers.hasLongLivedWorker.Load()

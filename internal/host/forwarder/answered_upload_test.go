@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -131,8 +132,9 @@ func TestUploadThatAnH2CAppRefusesAndLeavesOpenEnds(t *testing.T) {
 	unfinished.waitForEnd().requireComplete(t, "")
 }
 
-// serveUploadsWithoutClosing answers each upload at its end, and fails the test at a GOAWAY.
-func (f *fixture) serveUploadsWithoutClosing() {
+// serveUploadsWithoutClosing answers each upload at its end, and counts the GOAWAY frames.
+func (f *fixture) serveUploadsWithoutClosing() (goAwayCount *atomic.Int32) {
+	goAwayCount = new(atomic.Int32)
 	f.disableStarvationCheck()
 	f.serveFrames(func(framer *http2.Framer, frame http2.Frame) {
 		switch frame := frame.(type) {
@@ -141,9 +143,10 @@ func (f *fixture) serveUploadsWithoutClosing() {
 				writeEmptyResponse(framer, frame.StreamID)
 			}
 		case *http2.GoAwayFrame:
-			f.t.Error("the host sent GOAWAY")
+			goAwayCount.Add(1)
 		}
 	})
+	return goAwayCount
 }
 
 func (f *fixture) uploadFromNewClient(service string) {
@@ -174,14 +177,14 @@ func TestConnectionsOfOtherServicesLeaveRoomForABufferedBody(t *testing.T) {
 }
 
 func TestH2CConnectionStaysOpenForABodyThatItsServerMayHaveBuffered(t *testing.T) {
-	const uploadCount = 2 * maxProbationaryConnections
+	const uploadCount = 2 * maxUnownedConnections
 	for _, isPerRequest := range []bool{false, true} {
 		t.Run(fmt.Sprint("per-request=", isPerRequest), func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, ProtocolH2C)
 			f.grant.Endpoint.config.IsPerRequest = isPerRequest
 			f.publishGrant()
-			f.serveUploadsWithoutClosing()
+			goAwayCount := f.serveUploadsWithoutClosing()
 			for range uploadCount {
 				f.uploadFromNewClient("app")
 			}
@@ -192,6 +195,7 @@ func TestH2CConnectionStaysOpenForABodyThatItsServerMayHaveBuffered(t *testing.T
 			f.grant.Endpoint.Close()
 			f.waitForOpenCount(0)
 			require.Greater(t, time.Since(startTime), maxBodyRetention/2, "the stop left the handler no time to read")
+			require.Zero(t, goAwayCount.Load())
 		})
 	}
 }

@@ -40,6 +40,10 @@ type appConn struct {
 	// timer checks a new connection for starvation, and closes an idle one.
 	timer    reactor.Timer
 	dialTime time.Duration
+	idleTime time.Duration // the end of the last exchange
+	// dialNumber is Endpoint.dialCount after the dial.
+	dialNumber int64
+	sessionID  uint64 // Owner.SessionID of the last exchange
 	// bodyTime is the end of the last response whose request body the app's server may have buffered, or zero.
 	bodyTime time.Duration
 	service  string // set with isKept
@@ -48,7 +52,9 @@ type appConn struct {
 	// unconsumedBytes counts the request body bytes in the output buffer of conn.
 	unconsumedBytes int32
 	isKept          bool // has been in the pool
-	isProbationary  bool // see maxProbationaryConnections
+	isUnowned       bool // is in its closeDelay
+	isDraining      bool // is in idlePool.draining
+	isOverdue       bool // is new, and has had no input for starvationTimeout
 	isStreaming     bool
 	isClosed        bool
 }
@@ -71,17 +77,20 @@ func dialApp(pool *idlePool, protocol Protocol) (*appConn, error) {
 	}
 	connection.conn.DeferErrorUntilRead()
 	pool.worker.dialCount.Add(1)
-	endpoint.dialCount.Add(1)
+	connection.dialNumber = endpoint.dialCount.Add(1)
 	connection.startStarvationTimer(endpoint.openCount.Add(1))
 	return connection, nil
 }
 
 func (c *appConn) OnTimer() {
-	if c.exchange == nil {
-		c.pool.discardConnection(c)
-	} else {
+	if c.exchange != nil {
 		c.checkForStarvation()
+		return
 	}
+	if c.isRetired() {
+		c.pool.endpoint.lastRetirementTime.Store(int64(c.pool.worker.loop.Now()))
+	}
+	c.pool.discardConnection(c)
 }
 
 // mayHoldBody reports whether a close could discard a request body that a handler has yet to read.
@@ -112,14 +121,20 @@ func (c *appConn) consumeSentBytes() {
 // completeExchange pools the connection, unless it is closed, and then ends the exchange with a whole response.
 func (c *appConn) completeExchange(trailers []byte, isReusable bool) {
 	finished := c.exchange
-	c.exchange, c.unconsumedBytes, c.clientConnectionID = nil, 0, 0
+	c.detachExchange(isReusable)
+	finished.complete(trailers)
+}
+
+// detachExchange pools the connection, unless it is closed.
+func (c *appConn) detachExchange(isReusable bool) {
+	finished := c.exchange
+	c.exchange, c.unconsumedBytes, c.clientConnectionID, finished.connection = nil, 0, 0, nil
 	if isReusable {
-		c.clientConnectionID = finished.clientConnectionID
+		c.clientConnectionID, c.sessionID = finished.clientConnectionID, finished.router.owner.SessionID
 	}
 	if !c.isClosed {
 		c.pool.putConnection(c, finished.service)
 	}
-	finished.complete(trailers)
 }
 
 // handleFailure ends a broken connection.
@@ -164,16 +179,19 @@ func (c *appConn) detachSocket() *reactor.Conn {
 	if c.readWatch != nil {
 		c.readWatch.Close()
 	}
-	if c.isKept {
+	if c.isKept && !c.isDraining {
 		c.pool.endpoint.keptCount.Add(-1)
+	}
+	if c.isKept {
 		c.pool.worker.keptQuota.Release(c.service, 1)
 	}
 	return c.conn
 }
 
-// detachTimedOut is detachSocket for an unanswered request. It returns nil if the request is still buffered.
+// detachTimedOut is detachSocket for an unanswered request. It returns nil if the
+// request is still buffered, or if the connection mayHoldBody.
 func (c *appConn) detachTimedOut() (conn *reactor.Conn, isH2C bool) {
-	if c.conn.Buffered() > 0 {
+	if c.conn.Buffered() > 0 || c.mayHoldBody() {
 		return nil, false
 	}
 	h2c, isH2C := c.upstream.(*h2cConn)

@@ -1,15 +1,19 @@
 package forwarder
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/netutil"
+
+	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
 // callFromNewClient alternates between the loops.
@@ -104,6 +108,7 @@ func TestRefusalThatFailsARequestIsNotRepeated(t *testing.T) {
 func TestOrdinary503LowersNoLimit(t *testing.T) {
 	f := newFixture(t, ProtocolHTTP1)
 	f.disableStarvationCheck()
+	f.extendCloseDelay()
 	f.serveRaw(respondWith("HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\n\r\n", true))
 	for range 3 {
 		f.performCall(getHead)
@@ -127,27 +132,67 @@ func TestAppThatServesOneConnectionAtATimeAnswersEveryRequest(t *testing.T) {
 	}
 }
 
+// serveBehindProxy has threadCount threads, each of which serves one connection to its end.
 // A TCP proxy in the instance reads each request at once, although its server does not.
-func TestKeptConnectionDoesNotBlockASingleThreadedServerBehindAProxy(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, ProtocolHTTP1)
-	var thread sync.Mutex
+func (f *fixture) serveBehindProxy(threadCount int) {
+	threads := make(chan struct{}, threadCount)
 	go f.acceptConnections(func(conn net.Conn) {
 		go func() {
-			unlock := func() {}
+			releaseThread := func() {}
 			serveRawConnection(conn, func(conn net.Conn, requestIndex int) bool {
 				if requestIndex == 0 {
-					thread.Lock()
-					unlock = thread.Unlock
+					threads <- struct{}{}
+					releaseThread = func() { <-threads }
 				}
 				return respondWith(okResponse, true)(conn, 0)
 			})
-			unlock()
+			releaseThread()
 		}()
 	})
-	for range 4 {
+}
+
+func TestKeptConnectionsDoNotBlockAThreadPoolBehindAProxy(t *testing.T) {
+	for _, threadCount := range []int{1, 4} {
+		t.Run(fmt.Sprint(threadCount), func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, ProtocolHTTP1)
+			f.serveBehindProxy(threadCount)
+			for range 4 * threadCount {
+				f.callFromNewClient().requireComplete(t, "ok")
+			}
+			require.Eventually(t, func() bool { // A stall of the machine hides the effect of one close.
+				f.callFromNewClient()
+				return f.grant.Endpoint.config.History.GetLimit(reactor.ReadClock()) <= int32(threadCount)
+			}, testTimeout, time.Millisecond, "later requests wait too")
+		})
+	}
+}
+
+func TestKeptConnectionsDoNotBlockABusyAppThatHasLostAThread(t *testing.T) {
+	t.Parallel()
+	const threadCount = 4
+	f := newFixture(t, ProtocolHTTP1)
+	f.instance.isBusy.Store(true)
+	f.grant.Endpoint.maxKeptCount.Store(threadCount)
+	f.instance.listener = netutil.LimitListener(f.instance.listener, threadCount-1)
+	f.publishGrant()
+	f.serveHTTP(answerOK)
+	for range threadCount {
 		f.callFromNewClient().requireComplete(t, "ok")
 	}
+}
+
+func TestSlowResponseKeepsItsConnection(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, ProtocolHTTP1)
+	f.instance.isBusy.Store(true)
+	f.extendCloseDelay()
+	f.serveRaw(func(conn net.Conn, _ int) bool {
+		time.Sleep(3 * starvationTimeout)
+		return respondWith(okResponse, true)(conn, 0)
+	})
+	f.performCall(getHead).requireComplete(t, "ok")
+	require.EqualValues(t, 1, f.grant.Endpoint.openCount.Load(), "a handler would see a disconnect after its last byte")
 }
 
 func TestBusyClientDoesNotStarveAnotherAtASingleThreadedApp(t *testing.T) {

@@ -2,6 +2,7 @@ package forwarder
 
 import (
 	"cmp"
+	"context"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -31,6 +32,7 @@ type Instance interface {
 	Exited() <-chan struct{}
 	IsCrashing() bool
 	IsBusy() bool
+	IsForkingServer() bool
 	ForksPerConnection() bool
 	WaitForWorker(client netip.AddrPort)
 	WatchForCrash(client netip.AddrPort) driver.CrashWatch
@@ -48,6 +50,8 @@ type EndpointConfig struct {
 	History         *keepalive.History
 	// OnReuseDisabled follows the first call of History.DisableReuse, on no event loop.
 	OnReuseDisabled func()
+	// OnLimitLowered follows each History.LowerLimitPermanently that changes the limit, on no event loop.
+	OnLimitLowered func(limit int32)
 }
 
 // Endpoint holds the connections to one instance, and what is known about how it treats them.
@@ -68,14 +72,17 @@ type Endpoint struct {
 	// Counts of connections, over all loops.
 	dialCount    atomic.Int64
 	openCount    atomic.Int32
-	keptCount    atomic.Int32 // open, and have been in a pool
+	keptCount    atomic.Int32 // open, have been in a pool, and are not draining
 	maxKeptCount atomic.Int32 // the highest keptCount so far
 
 	isCheckingStarvation atomic.Bool
+	retiredCount         atomic.Int64 // the highest retired appConn.dialNumber
+	lastRetirementTime   atomic.Int64 // a time.Duration: when a retired connection was last closed
 
-	mutex    sync.Mutex
-	pools    []*idlePool // one for each loop that has used the endpoint
-	isClosed bool
+	mutex      sync.Mutex
+	pools      []*idlePool // one for each loop that has used the endpoint
+	isClosed   bool
+	isStopping bool
 }
 
 // NewEndpoint returns the Endpoint that every lease on instance must share. It does no I/O.
@@ -106,42 +113,54 @@ func (e *Endpoint) CountRequests() int64 { return e.requestCount.Load() }
 // CountDials returns the number of connections that have been opened, including closed ones.
 func (e *Endpoint) CountDials() int64 { return e.dialCount.Load() }
 
-// Close closes the idle connections. Call it when the instance stops or exits.
-// It does not block, and may be called from any goroutine, repeatedly.
-func (e *Endpoint) Close() {
+// CloseIdleConnections follows the last lease. It leaves the connections that may hold a request body to
+// DrainConnections or Close. It does not block, and may be called from any goroutine, repeatedly.
+func (e *Endpoint) CloseIdleConnections() { e.closePools(false) }
+
+// Close is CloseIdleConnections for an instance that stops or has exited. The other connections follow within maxBodyRetention.
+func (e *Endpoint) Close() { e.closePools(true) }
+
+func (e *Endpoint) closePools(isStopping bool) {
 	e.mutex.Lock()
-	pools := e.pools
-	e.pools, e.isClosed = nil, true
+	isStopping = isStopping || e.isStopping
+	e.isClosed, e.isStopping = true, isStopping
 	e.mutex.Unlock()
-	for _, pool := range pools {
-		pool.worker.loop.Post(pool.close)
+	e.postToPools(nil, func(pool *idlePool) { pool.close(isStopping) })
+}
+
+// DrainConnections follows CloseIdleConnections and precedes a suspension, which no connection survives.
+// It asks the app to close those that may hold a request body, and returns when it has, or when ctx ends.
+func (e *Endpoint) DrainConnections(ctx context.Context) {
+	const maxPollInterval = 100 * time.Millisecond
+	for interval := time.Millisecond; e.config.Protocol == ProtocolH2C && e.openCount.Load() > 0; interval = min(2*interval, maxPollInterval) {
+		e.postToPools(nil, (*idlePool).releaseAllConnections)
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+		}
 	}
 }
 
-func (e *Endpoint) addPool(pool *idlePool) (ok bool) {
+func (e *Endpoint) addPool(pool *idlePool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if !e.isClosed {
-		e.pools = append(e.pools, pool)
-	}
-	return !e.isClosed
+	e.pools, pool.isClosed, pool.isStopping = append(e.pools, pool), e.isClosed, e.isStopping
 }
 
 // lowerLimitTemporarily follows a sign that the app cannot serve openCount connections at once.
 func (e *Endpoint) lowerLimitTemporarily(openCount int32) {
-	if e.keptCount.Load() > 0 {
-		e.config.History.LowerLimitTemporarily(openCount, reactor.ReadClock())
-		e.closeIdleAboveBounds(nil)
-	}
+	e.config.History.LowerLimitTemporarily(openCount, reactor.ReadClock())
+	e.postToPools(nil, (*idlePool).closeAboveBounds)
 }
 
-// closeIdleAboveBounds acts on each pool but exemptPool, which may be nil. It does not wait for their loops.
-func (e *Endpoint) closeIdleAboveBounds(exemptPool *idlePool) {
+// postToPools runs task on the loop of each pool but exemptPool, which may be nil. It does not wait.
+func (e *Endpoint) postToPools(exemptPool *idlePool, task func(*idlePool)) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, pool := range e.pools {
 		if pool != exemptPool {
-			pool.worker.loop.Post(pool.closeAboveBounds)
+			pool.worker.loop.Post(func() { task(pool) })
 		}
 	}
 }

@@ -17,7 +17,6 @@ import (
 // connection. The last body bytes must have been written in this same callback:
 // they are then still in memory, so the release precedes them.
 func (e *exchange) complete(trailers []byte) {
-	e.connection = nil
 	e.release(OutcomeCompleted)
 	e.stream.End(trailers)
 }
@@ -137,7 +136,7 @@ func (e *exchange) release(outcome Outcome) {
 // isAbandoned reports whether outcome ends an unanswered request whose handler had time to start.
 func (e *exchange) isAbandoned(outcome Outcome) bool {
 	return (outcome == OutcomeCanceled || outcome == OutcomeDeadlineExceeded || outcome == OutcomeSessionLost) && e.state == stateRelaying &&
-		!e.hasResponse && !e.connection.isClosed &&
+		!e.hasResponse && e.connection != nil && !e.connection.isClosed &&
 		e.router.loop.Now()-e.startTime-e.leased.WakeDuration >= silence.MinTimeoutWait
 }
 

@@ -47,6 +47,7 @@ type fakeInstance struct {
 	restored, exited chan struct{}
 	isCrashing       atomic.Bool
 	isBusy           atomic.Bool
+	isForkingServer  atomic.Bool
 	connectCount     atomic.Int32
 }
 
@@ -54,6 +55,7 @@ func (i *fakeInstance) Restored() <-chan struct{} { return i.restored }
 func (i *fakeInstance) Exited() <-chan struct{}   { return i.exited }
 func (i *fakeInstance) IsCrashing() bool          { return i.isCrashing.Load() }
 
+func (i *fakeInstance) IsForkingServer() bool      { return i.isForkingServer.Load() }
 func (*fakeInstance) ForksPerConnection() bool     { return false }
 func (*fakeInstance) WaitForWorker(netip.AddrPort) {}
 
@@ -101,9 +103,11 @@ type fixture struct {
 }
 
 // publishGrant must follow a change of grant. The race detector sees no ordering through a socket.
-func (f *fixture) publishGrant() {
+func (f *fixture) publishGrant() { f.visitWorkers(func(*worker) {}) }
+
+func (f *fixture) visitWorkers(visit func(*worker)) {
 	for _, worker := range f.server.workers {
-		worker.loop.Call(func() {})
+		worker.loop.Call(func() { visit(worker) })
 	}
 }
 

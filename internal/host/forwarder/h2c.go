@@ -82,12 +82,30 @@ func (c *h2cConn) beginExchange(owner *exchange) {
 }
 
 func (c *h2cConn) abort() {
+	if c.mayHoldBody() && c.tryCancelOnlyStream() {
+		return
+	}
 	if !c.conn.HasSent() {
 		c.reset()
 	}
 	c.cancelStream()
 	c.close()
 }
+
+// tryCancelOnlyStream keeps the connection for the body of an earlier request. It fails if the kernel does not take the reset.
+func (c *h2cConn) tryCancelOnlyStream() (isCanceled bool) {
+	c.cancelStream()
+	if c.conn.Flush(); c.conn.Buffered() > 0 || c.conn.IsClosed() {
+		return false
+	}
+	c.clearStream()
+	c.detachExchange(false)
+	return true
+}
+
+// sendGoAway asks the app to close the connection once its handlers have finished with their streams.
+// It is not sent routinely: if a handler abandons a body, Node then never notices a close, or finishes its shutdown.
+func (c *h2cConn) sendGoAway() { _ = c.framer.WriteGoAway(0, http2.ErrCodeNo, nil) }
 
 func (c *h2cConn) cancelStream() {
 	c.requestBody.Reset()
@@ -96,7 +114,7 @@ func (c *h2cConn) cancelStream() {
 
 func (c *h2cConn) OnData(data []byte) (consumed int) {
 	if c.exchange != nil {
-		c.pool.worker.loop.StopTimer(&c.timer)
+		c.endStarvationCheck()
 	}
 	consumed = measureFrames(data)
 	var err error
@@ -117,7 +135,7 @@ func (c *h2cConn) OnData(data []byte) (consumed int) {
 	case c.conn.Buffered() > h2cMaxOutput:
 		c.OnError(errUnreadReplies)
 	case c.exchange == nil && c.hasGoAway && c.mayHoldBody():
-		c.clientConnectionID = 0
+		c.pool.disownConnection(&c.appConn)
 	case c.exchange == nil && c.hasGoAway:
 		c.pool.discardConnection(&c.appConn)
 	case c.exchange != nil:
@@ -236,7 +254,6 @@ func (c *h2cConn) mayHaveBufferedBody() bool {
 	return c.hasRequestEnded && (c.isEndReported || c.exchange.requestBodyBytes > 0 && !c.isGRPC)
 }
 
-// finishExchange sends no GOAWAY, after which Node would not notice the host's close and never finish its shutdown.
 func (c *h2cConn) finishExchange() {
 	if c.mayHaveBufferedBody() {
 		c.bodyTime = c.pool.worker.loop.Now()
@@ -246,8 +263,12 @@ func (c *h2cConn) finishExchange() {
 		c.close()
 	}
 	trailers := c.responseTrailers
+	c.clearStream()
+	c.completeExchange(trailers, isReusable)
+}
+
+func (c *h2cConn) clearStream() {
 	c.requestBody.Reset()
 	c.stopCoalescingTimer()
 	c.h2cStream = h2cStream{}
-	c.completeExchange(trailers, isReusable)
 }

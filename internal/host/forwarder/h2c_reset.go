@@ -37,10 +37,11 @@ func (e streamResetError) Error() string {
 // failResetStream blames only the request, since an app that resets a stream is alive.
 // A gRPC server does so when the call's timeout expires.
 func (c *h2cConn) failResetStream(cause streamResetError) {
+	owner, grpcDeadline := c.exchange, c.grpcDeadline
 	c.abort()
-	if http2.ErrCode(cause) == http2.ErrCodeCancel && c.grpcDeadline != 0 && reactor.ReadClock() >= c.grpcDeadline {
-		c.exchange.fail(OutcomeDeadlineExceeded, failure.DeadlineExceeded, fmt.Errorf("%w after the call's grpc-timeout", cause))
+	if http2.ErrCode(cause) == http2.ErrCodeCancel && grpcDeadline != 0 && reactor.ReadClock() >= grpcDeadline {
+		owner.fail(OutcomeDeadlineExceeded, failure.DeadlineExceeded, fmt.Errorf("%w after the call's grpc-timeout", cause))
 	} else {
-		c.exchange.failRequest(cause)
+		owner.failRequest(cause)
 	}
 }

@@ -100,7 +100,7 @@ func (c *http1Conn) OnDrained() {
 }
 
 func (c *http1Conn) OnData(data []byte) (consumed int) {
-	c.pool.worker.loop.StopTimer(&c.timer)
+	c.endStarvationCheck()
 	switch c.phase {
 	case phaseUnrequested:
 		c.handleFailure(errUnrequestedOutput)

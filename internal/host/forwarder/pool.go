@@ -16,39 +16,36 @@ const (
 	maxKeptConnections = 4096
 	// maxKeptPerInstance leaves half of an instance's default task limit to a server with a thread for each connection.
 	maxKeptPerInstance = 256
-	// maxProbationaryConnections bounds, for one instance on one loop, the idle connections that no
-	// request is expected on. The host does not learn when a client leaves, and many send only one request.
-	maxProbationaryConnections = 32
+	// closeDelay is how long after its response a connection that no client can reuse stays open.
+	// A handler can run past its last byte, and would see the close as a disconnect.
+	closeDelay = 250 * time.Millisecond
+	// maxUnownedConnections bounds the connections in their closeDelay, for one instance on one loop.
+	maxUnownedConnections = 32
 	// maxBodyRetention is how long after its response a stopping instance can read a body that its server has buffered.
 	maxBodyRetention = driver.DefaultGracePeriod / 2
 )
 
-// idlePool holds one loop's idle connections to one endpoint, oldest first. A complete response does not prove
-// that the app has finished with a connection. So only the client connection that opened it reuses it, and one
-// that nobody may reuse stays open too: a close cancels a handler that still runs.
+// idlePool holds one loop's idle connections to one endpoint. A complete response does not prove that the
+// app has finished with a connection, so only the client connection that opened it reuses it.
+//
+// An idle connection can occupy a thread, a process or a connection slot of the app. So it stays only while its
+// client is connected and no other request seems to wait for it. A connection that mayHoldBody is not closed
+// to make room: the host sends GOAWAY, and the app closes it.
 type idlePool struct {
-	worker            *worker
-	endpoint          *Endpoint
-	connections       []*appConn
-	probationaryCount int
-	isClosed          bool
-}
-
-// recentClients is a direct-mapped cache of the random IDs of client connections.
-type recentClients [16 << 10]uint64
-
-// add reports whether clientConnectionID was already present.
-func (r *recentClients) add(clientConnectionID uint64) (wasPresent bool) {
-	entry := &r[clientConnectionID%uint64(len(r))]
-	wasPresent, *entry = *entry == clientConnectionID, clientConnectionID
-	return wasPresent
+	worker       *worker
+	endpoint     *Endpoint
+	connections  []*appConn // oldest first
+	draining     []*appConn // have been sent GOAWAY; oldest first
+	unownedCount int
+	isClosed     bool // no further request is expected
+	isStopping   bool // the instance gets SIGTERM, or has exited
 }
 
 func (w *worker) getPool(endpoint *Endpoint) *idlePool {
 	pool := w.pools[endpoint]
 	if pool == nil {
 		pool = &idlePool{worker: w, endpoint: endpoint}
-		if pool.isClosed = !endpoint.addPool(pool); !pool.isClosed {
+		if endpoint.addPool(pool); !pool.isClosed {
 			w.pools[endpoint] = pool
 		}
 	}
@@ -57,7 +54,8 @@ func (w *worker) getPool(endpoint *Endpoint) *idlePool {
 
 func (p *idlePool) reusesConnections() bool {
 	config := &p.endpoint.config
-	return p.worker.hasReadProof && !config.IsPerRequest && !config.History.IsReuseDisabled() && !p.isClosed
+	return p.worker.hasReadProof && !config.IsPerRequest && !config.History.IsReuseDisabled() && !p.isClosed &&
+		!p.endpoint.instance.IsForkingServer()
 }
 
 // takeConnection returns the latest idle connection of clientConnectionID that has a read watch, or nil.
@@ -65,9 +63,9 @@ func (p *idlePool) takeConnection(clientConnectionID uint64) *appConn {
 	if clientConnectionID == 0 || !p.reusesConnections() {
 		return nil
 	}
-	for index, idle := range slices.Backward(p.connections) {
-		if idle.clientConnectionID == clientConnectionID && !p.hasInput(idle) && idle.startReadWatch() {
-			p.removeAt(index)
+	for _, idle := range slices.Backward(p.worker.idleByClient[clientConnectionID]) {
+		if idle.pool == p && !p.hasInput(idle) && idle.startReadWatch() {
+			p.removeConnection(idle)
 			return idle
 		}
 	}
@@ -88,38 +86,36 @@ func (p *idlePool) hasInput(idle *appConn) bool {
 // dial first closes idle connections, if the new one would exceed the app's limit.
 func (p *idlePool) dial(protocol Protocol) (*appConn, error) {
 	if !p.closeAboveLimit(1) && p.endpoint.keptCount.Load() > 0 {
-		defer p.endpoint.closeIdleAboveBounds(p)
+		defer p.endpoint.postToPools(p, (*idlePool).closeAboveBounds)
 	}
 	return dialApp(p, protocol)
 }
 
-// putConnection keeps a connection whose exchange with service is complete, or closes it.
+// putConnection keeps a connection whose exchange has ended, or closes it.
 func (p *idlePool) putConnection(idle *appConn, service string) {
-	isUseful := p.reusesConnections() || idle.mayHoldBody()
-	if !isUseful || !p.closeAboveLimit(0) {
+	canStay := p.reusesConnections() && p.closeAboveLimit(0)
+	if !canStay && !idle.mayHoldBody() || !idle.isKept && !p.tryKeep(idle, service) {
 		idle.close()
 		return
 	}
-	isReturningClient := idle.clientConnectionID != 0 && (idle.isKept || p.worker.recentClients.add(idle.clientConnectionID))
-	if !idle.isKept && !p.tryKeep(idle, service) {
-		idle.close()
-		return
-	}
-	if idle.isProbationary = !isReturningClient && !idle.mayHoldBody(); idle.isProbationary {
-		if p.probationaryCount >= maxProbationaryConnections {
-			p.evictConnection()
-		}
-		p.probationaryCount++
-	}
-	p.connections = append(p.connections, idle)
+	idle.idleTime = p.worker.loop.Now()
 	idle.conn.ResumeRead()
-	p.startIdleTimer(idle)
+	if !p.reusesConnections() || idle.isRetired() {
+		idle.clientConnectionID = 0
+	}
+	p.addConnection(idle)
+	if idle.mayHoldBody() && (idle.isRetired() || !p.closeAboveLimit(0)) {
+		p.releaseConnection(idle)
+	}
 }
 
-// tryKeep counts a connection against the bounds of kept ones, until its close.
+// tryKeep counts a connection against the bounds of kept ones.
 func (p *idlePool) tryKeep(idle *appConn, service string) bool {
 	for !p.worker.keptQuota.TryAcquire(service, 1) {
-		if !p.evictConnection() {
+		// Only here, where the host's descriptors are at stake, a buffered body yields: the oldest one.
+		if len(p.draining) > 0 {
+			p.discardConnection(p.draining[0])
+		} else if !p.evictConnection() {
 			return false
 		}
 	}
@@ -129,20 +125,92 @@ func (p *idlePool) tryKeep(idle *appConn, service string) bool {
 		p.endpoint.maxKeptCount.Store(count)
 	}
 	if count > maxKeptPerInstance && !p.evictConnection() {
-		p.endpoint.closeIdleAboveBounds(p)
+		p.endpoint.postToPools(p, (*idlePool).closeAboveBounds)
 	}
 	return true
 }
 
-func (p *idlePool) startIdleTimer(idle *appConn) {
-	timeout := maxIdleTime
-	if p.isClosed { // A server's shutdown may wait for the connection, so half of its time remains.
-		timeout = idle.bodyTime + min(maxBodyRetention, p.endpoint.config.ShutdownTimeout/2) - p.worker.loop.Now()
+func (p *idlePool) addConnection(idle *appConn) {
+	if idle.isUnowned = idle.clientConnectionID == 0 && !idle.mayHoldBody(); idle.isUnowned {
+		if p.unownedCount >= maxUnownedConnections {
+			p.evictConnection()
+		}
+		p.unownedCount++
 	}
-	p.worker.loop.StartTimer(&idle.timer, timeout, idle)
+	if id := idle.clientConnectionID; id != 0 {
+		p.worker.idleByClient[id] = append(p.worker.idleByClient[id], idle)
+	}
+	p.connections = append(p.connections, idle)
+	p.startIdleTimer(idle)
 }
 
-// closeAboveLimit closes idle connections until additionalCount more fit the app's limit, and reports whether they do.
+func (p *idlePool) removeConnection(idle *appConn) {
+	p.worker.loop.StopTimer(&idle.timer)
+	if idle.isDraining {
+		p.draining = deleteConnection(p.draining, idle)
+		return
+	}
+	p.connections = deleteConnection(p.connections, idle)
+	if idle.isUnowned {
+		p.unownedCount--
+	}
+	if id := idle.clientConnectionID; id != 0 {
+		if p.worker.idleByClient[id] = deleteConnection(p.worker.idleByClient[id], idle); len(p.worker.idleByClient[id]) == 0 {
+			delete(p.worker.idleByClient, id)
+		}
+	}
+}
+
+func deleteConnection(connections []*appConn, deleted *appConn) []*appConn {
+	index := slices.Index(connections, deleted)
+	return slices.Delete(connections, index, index+1)
+}
+
+func (p *idlePool) startIdleTimer(idle *appConn) {
+	deadline := idle.idleTime + maxIdleTime
+	switch {
+	case idle.isUnowned:
+		deadline = idle.idleTime + p.worker.closeDelay
+	case p.isStopping: // A server's shutdown may wait for the connection, so half of its time remains.
+		deadline = idle.bodyTime + min(maxBodyRetention, p.endpoint.config.ShutdownTimeout/2)
+	case idle.clientConnectionID == 0:
+		deadline = idle.bodyTime + answeredUploadTimeout
+	}
+	p.worker.loop.StartTimer(&idle.timer, deadline-p.worker.loop.Now(), idle)
+}
+
+// disownConnection ends the reuse of an idle connection. It can close other ones.
+func (p *idlePool) disownConnection(idle *appConn) {
+	if idle.clientConnectionID == 0 || idle.isClosed {
+		return
+	}
+	p.removeConnection(idle)
+	idle.clientConnectionID = 0
+	p.addConnection(idle)
+}
+
+// releaseConnection closes an idle connection, or asks the app to close it if it mayHoldBody.
+func (p *idlePool) releaseConnection(idle *appConn) {
+	switch {
+	case idle.isClosed || idle.isDraining:
+	case idle.mayHoldBody():
+		p.removeConnection(idle)
+		idle.clientConnectionID, idle.isDraining = 0, true
+		p.endpoint.keptCount.Add(-1)
+		p.draining = append(p.draining, idle)
+		p.startIdleTimer(idle)
+		idle.upstream.(*h2cConn).sendGoAway()
+	default:
+		p.discardConnection(idle)
+	}
+}
+
+func (p *idlePool) discardConnection(idle *appConn) {
+	p.removeConnection(idle)
+	idle.close()
+}
+
+// closeAboveLimit evicts idle connections until additionalCount more fit the app's limit, and reports whether they do.
 func (p *idlePool) closeAboveLimit(additionalCount int32) (isWithinLimit bool) {
 	limit := p.endpoint.config.History.GetLimit(p.worker.loop.Now())
 	for p.endpoint.openCount.Load()+additionalCount > limit {
@@ -160,40 +228,45 @@ func (p *idlePool) closeAboveBounds() {
 	}
 }
 
-// evictConnection closes the oldest probationary connection, or else the oldest one.
+// evictConnection releases the oldest unowned connection, or else the oldest one.
 func (p *idlePool) evictConnection() (isEvicted bool) {
 	if len(p.connections) == 0 {
 		return false
 	}
 	index := 0
-	if p.probationaryCount > 0 {
-		index = slices.IndexFunc(p.connections, func(idle *appConn) bool { return idle.isProbationary })
+	if p.unownedCount > 0 {
+		index = slices.IndexFunc(p.connections, func(idle *appConn) bool { return idle.isUnowned })
 	}
-	p.removeAt(index).close()
+	p.releaseConnection(p.connections[index])
 	return true
 }
 
-func (p *idlePool) discardConnection(idle *appConn) {
-	p.removeAt(slices.Index(p.connections, idle)).close()
-}
-
-func (p *idlePool) removeAt(index int) *appConn {
-	idle := p.connections[index]
-	p.connections = slices.Delete(p.connections, index, index+1)
-	p.worker.loop.StopTimer(&idle.timer)
-	if idle.isProbationary {
-		p.probationaryCount--
+func (p *idlePool) releaseRetiredConnections() {
+	for _, idle := range slices.Clone(p.connections) {
+		switch {
+		case !idle.isRetired():
+		case idle.mayHoldBody():
+			p.releaseConnection(idle)
+		default:
+			p.disownConnection(idle)
+		}
 	}
-	return idle
 }
 
-func (p *idlePool) close() {
-	p.isClosed = true
-	for index, idle := range slices.Backward(p.connections) {
+func (p *idlePool) releaseAllConnections() {
+	for len(p.connections) > 0 {
+		p.evictConnection()
+	}
+}
+
+// close leaves only the connections that mayHoldBody.
+func (p *idlePool) close(isStopping bool) {
+	p.isClosed, p.isStopping = true, isStopping
+	for _, idle := range slices.Concat(p.connections, p.draining) {
 		if idle.mayHoldBody() {
 			p.startIdleTimer(idle)
 		} else {
-			p.removeAt(index).close()
+			p.discardConnection(idle)
 		}
 	}
 	delete(p.worker.pools, p.endpoint)

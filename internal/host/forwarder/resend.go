@@ -120,7 +120,9 @@ func (e *exchange) resendIfUnread(cause error) {
 			return
 		}
 		if !loss.isReused {
-			failed.pool.endpoint.lowerLimitTemporarily(loss.openCount)
+			if endpoint := failed.pool.endpoint; endpoint.keptCount.Load() > 0 {
+				endpoint.lowerLimitTemporarily(loss.openCount)
+			}
 			time.Sleep(delay) // The app needs time to see the close of idle connections.
 		}
 		e.postToLoop(func() {
@@ -154,8 +156,10 @@ func (e *Endpoint) recordFailedRequest(loss connectionLoss) {
 	switch {
 	case isSignaled(e.instance.Exited()):
 	case loss.mayBeRefusal:
-		e.config.History.LowerLimitPermanently(loss.openCount)
-		e.closeIdleAboveBounds(nil)
+		if limit, isLowered := e.config.History.LowerLimitPermanently(loss.openCount); isLowered && e.config.OnLimitLowered != nil {
+			go e.config.OnLimitLowered(limit)
+		}
+		e.postToPools(nil, (*idlePool).closeAboveBounds)
 	case loss.isReused && e.config.History.DisableReuse() && e.config.OnReuseDisabled != nil:
 		e.config.OnReuseDisabled()
 	}

@@ -22,6 +22,15 @@ var headMethodHead = session.RequestHead{Text: []byte("HEAD / HTTP/1.1\r\nHost: 
 func (f *fixture) disableStarvationCheck() {
 	f.instance.isBusy.Store(true)
 	f.grant.Endpoint.maxKeptCount.Store(maxKeptConnections)
+	f.visitWorkers(func(w *worker) { w.starvationTimeout = time.Hour })
+}
+
+// extendCloseDelay lets a test count the connections that no client can reuse.
+func (f *fixture) extendCloseDelay() { f.visitWorkers(func(w *worker) { w.closeDelay = time.Hour }) }
+
+func (f *fixture) closeClient() {
+	f.routerLoop.Call(func() { f.client.ReportClientClosed(f.clientConnectionID) })
+	f.waitForPong()
 }
 
 // servePeerAddress answers with a name for the app connection.
@@ -40,8 +49,7 @@ func (f *fixture) waitForOpenCount(expected int32) {
 
 func TestEachClientKeepsAnAppConnectionOfItsOwn(t *testing.T) {
 	runForEachProtocol(t, func(t *testing.T, f *fixture) {
-		// A client whose first connection has been evicted keeps its second.
-		const clientCount, roundCount = 3 * maxProbationaryConnections, 6
+		const clientCount, roundCount = 3 * maxUnownedConnections, 6
 		f.servePeerAddress()
 		owners := map[string]uint64{}
 		for index := range uint64(roundCount * clientCount) {
@@ -53,7 +61,7 @@ func TestEachClientKeepsAnAppConnectionOfItsOwn(t *testing.T) {
 			}
 			require.Equal(t, f.clientConnectionID, owners[address])
 		}
-		require.LessOrEqual(t, int(f.instance.connectCount.Load()), 2*clientCount)
+		require.EqualValues(t, clientCount, f.instance.connectCount.Load())
 	})
 }
 
@@ -62,6 +70,7 @@ func TestEachRequestGetsANewConnection(t *testing.T) {
 		"pooling proxy":    func(f *fixture, _ *worker) { f.clientConnectionID = 0 },
 		"per-request":      func(f *fixture, _ *worker) { f.grant.Endpoint.config.IsPerRequest = true },
 		"failed self-test": func(_ *fixture, w *worker) { w.hasReadProof = false },
+		"forking server":   func(f *fixture, _ *worker) { f.instance.isForkingServer.Store(true) },
 		"no watch":         func(f *fixture, _ *worker) { f.instance.IsHidden.Store(true) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -81,15 +90,42 @@ func TestEachRequestGetsANewConnection(t *testing.T) {
 
 func TestIdleConnectionsOfDepartedClientsAreBounded(t *testing.T) {
 	runForEachProtocol(t, func(t *testing.T, f *fixture) {
-		const clientCount = 2 * maxProbationaryConnections
+		const clientCount = 2 * maxUnownedConnections
 		f.servePeerAddress()
+		f.extendCloseDelay()
 		for range clientCount {
 			f.clientConnectionID++
 			f.performCall(getHead)
+			f.closeClient()
 		}
-		require.EqualValues(t, maxProbationaryConnections, f.grant.Endpoint.openCount.Load())
+		require.EqualValues(t, maxUnownedConnections, f.grant.Endpoint.openCount.Load())
 		require.EqualValues(t, clientCount, f.instance.connectCount.Load(), "a full pool must not give a client another's connection")
 	})
+}
+
+func TestConnectionThatNoClientCanReuseCloses(t *testing.T) {
+	for name, makeUnusable := range map[string]func(*fixture){
+		"departed client": (*fixture).closeClient,
+		"ended session":   func(f *fixture) { f.routerLoop.Call(f.client.Close) },
+		"pooling proxy": func(f *fixture) {
+			f.closeClient()
+			f.clientConnectionID = 0
+			f.performCall(getHead)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runForEachProtocol(t, func(t *testing.T, f *fixture) {
+				f.servePeerAddress()
+				otherAddress, otherSession, otherLoop := f.performCall(getHead).body, f.client, f.routerLoop
+				f.callFromNewClient()
+				makeUnusable(f)
+				f.waitForOpenCount(1)
+				f.clientConnectionID, f.client, f.routerLoop = 1, otherSession, otherLoop
+				require.Equal(t, otherAddress, f.performCall(getHead).body)
+			})
+		})
+	}
 }
 
 func TestKeptConnectionsAreBoundedOverAllLoopsAndEndWithTheInstance(t *testing.T) {
@@ -139,6 +175,8 @@ func TestConnectionStaysOpenAfterACompleteResponse(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, accepted := newFixture(t, ProtocolHTTP1), make(chan net.Conn, 2)
+			f.disableStarvationCheck()
+			f.extendCloseDelay()
 			f.serveRaw(func(conn net.Conn, _ int) bool {
 				accepted <- conn
 				return respondWith(test.output, true)(conn, 0)
@@ -166,6 +204,7 @@ func TestEveryHandlerKeepsItsConnectionAfterItsLastByte(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, ProtocolHTTP1)
 			f.clientConnectionID = clientConnectionID
+			f.extendCloseDelay()
 			f.serveHTTP(func(writer http.ResponseWriter, request *http.Request) {
 				_, _ = io.Copy(io.Discard, request.Body)
 				writer.Header().Set("Content-Length", "2")
@@ -184,6 +223,7 @@ func TestEveryHandlerKeepsItsConnectionAfterItsLastByte(t *testing.T) {
 
 func TestConnectionStaysOpenAfterAnAnsweredUpload(t *testing.T) {
 	f := newFixture(t, ProtocolHTTP1)
+	f.extendCloseDelay()
 	conn, _ := f.answerBeforeReading(t, 1)
 	_, err := io.ReadFull(conn, make([]byte, len("1\r\na\r\n0\r\n\r\n")))
 	require.NoError(t, err)

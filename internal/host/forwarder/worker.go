@@ -3,6 +3,7 @@ package forwarder
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,13 +26,15 @@ type worker struct {
 
 	hasReadProof         bool // the kernel has passed sockdiag.VerifyProof
 	h2cCoalescingTimeout time.Duration
+	closeDelay           time.Duration
+	starvationTimeout    time.Duration
 
 	sessions       map[*routerSession]struct{}
 	isClosing      bool
 	sessionsClosed chan struct{} // closed when isClosing holds and no session is left
 	pools          map[*Endpoint]*idlePool
-	keptQuota      *quota.Pool // shared by all workers, and keyed by service
-	recentClients  recentClients
+	keptQuota      *quota.Pool           // shared by all workers, and keyed by service
+	idleByClient   map[uint64][]*appConn // by appConn.clientConnectionID, oldest first
 	backlog        *backlog.Queue
 
 	// Every exchange on the loop reuses these within one callback.
@@ -66,11 +69,14 @@ func newWorker(loop *reactor.Loop, config Config, keptQuota *quota.Pool, hasRead
 		sessionsClosed: make(chan struct{}),
 		pools:          map[*Endpoint]*idlePool{},
 		keptQuota:      keptQuota,
+		idleByClient:   map[uint64][]*appConn{},
 		backlog:        backlog.NewQueue(loop),
 		scratch:        make([]byte, 0, 1024),
 
 		hasReadProof:         hasReadProof,
 		h2cCoalescingTimeout: h2cCoalescingTimeout,
+		closeDelay:           closeDelay,
+		starvationTimeout:    starvationTimeout,
 	}
 }
 
@@ -119,6 +125,21 @@ func (r *routerSession) NewStreamHandler(stream *session.ServerStream) session.S
 	return &exchange{router: r, stream: stream}
 }
 
+func (r *routerSession) OnClientClosed(clientConnectionID uint64) {
+	for _, idle := range slices.Clone(r.idleByClient[clientConnectionID]) {
+		idle.pool.disownConnection(idle)
+	}
+}
+
+// disownConnections follows the end of the session, which can no longer report that a client has left.
+func (r *routerSession) disownConnections() {
+	for clientConnectionID, connections := range r.idleByClient {
+		if connections[0].sessionID == r.owner.SessionID {
+			r.OnClientClosed(clientConnectionID)
+		}
+	}
+}
+
 func (r *routerSession) OnClosed(err error) {
 	log := r.logger.Debug
 	if errors.Is(err, session.ErrProtocol) || errors.Is(err, session.ErrPeerUnreachable) || errors.Is(err, session.ErrPeerUnresponsive) {
@@ -128,6 +149,7 @@ func (r *routerSession) OnClosed(err error) {
 	if r.onQuiesced != nil {
 		r.onQuiesced()
 	}
+	r.disownConnections()
 	delete(r.sessions, r)
 	r.sessionCount.Add(-1)
 	r.signalIfClosed()

@@ -129,7 +129,8 @@ func (s *Shell) removeInstance(i *instance, restoreCode failure.Code) {
 // endProcess stops the app if it still runs, waits for its exit and releases its files.
 // It returns false if the suspension manager has taken the app over instead.
 func (s *Shell) endProcess(i *instance, gracePeriod time.Duration) (hasExited bool) {
-	i.endpoint.Close()
+	i.endpoint.CloseIdleConnections()
+	i.suspension.DrainConnections = i.endpoint.DrainConnections
 	output, files := i.output, i.files // releaseFiles can outlive i
 	releaseFiles := func() {
 		output.Close()
@@ -138,6 +139,7 @@ func (s *Shell) endProcess(i *instance, gracePeriod time.Duration) (hasExited bo
 	if i.suspension.End(releaseFiles) {
 		return false
 	}
+	i.endpoint.Close()
 	i.process.Stop(gracePeriod)
 	<-i.process.Exited()
 	releaseFiles()

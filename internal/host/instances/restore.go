@@ -114,6 +114,10 @@ func (s *Shell) buildEndpointConfig(i *instance, settings catalog.Settings) forw
 			s.config.Logs.AppendMessage(i.serviceIdentity, i.revision, fmt.Sprintf(
 				"instance %s closed a reused connection during a request, so this host now opens a new connection for each request", i.name))
 		},
+		OnLimitLowered: func(limit int32) {
+			s.config.Logs.AppendMessage(i.serviceIdentity, i.revision, fmt.Sprintf(
+				"instance %s refused or dropped a new connection, so this host now keeps no idle connection above %d open ones", i.name, limit))
+		},
 	}
 	if settings.Protocol == clusterv1.AppProtocol_APP_PROTOCOL_H2C {
 		config.Protocol = forwarder.ProtocolH2C

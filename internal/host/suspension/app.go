@@ -32,6 +32,8 @@ type app struct {
 	redactor     logs.Redactor
 	releaseFiles func()
 	idleTime     time.Time
+	// drains has the Instance.DrainConnections that have not completed. A wake that aborts a save leaves one.
+	drains []func(context.Context)
 	// owner receives the result of handOver, and is nil afterwards.
 	owner        chan bool
 	process      driver.Instance

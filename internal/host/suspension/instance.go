@@ -32,6 +32,8 @@ type Instance struct {
 	OnStartDelay func(delay time.Duration)
 	// BeforeRestore, if set, follows those waits and precedes a resume or a restore. It may block.
 	BeforeRestore func()
+	// DrainConnections, if set before End, precedes a save. It waits until the app has finished with its inbound connections.
+	DrainConnections func(context.Context)
 
 	manager  *Manager
 	identity Identity
@@ -170,5 +172,8 @@ func (i *Instance) End(releaseFiles func()) (isTakenOver bool) {
 			i.manager.state.MarkExiting(i.app.id, now)
 		}
 	})
+	if i.DrainConnections != nil {
+		i.app.drains = append(i.app.drains, i.DrainConnections)
+	}
 	return i.app.handOver(i.turn, releaseFiles)
 }

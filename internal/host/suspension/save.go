@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"cirrus.example/cirrus/internal/driver"
@@ -13,6 +14,8 @@ const (
 	// saveQueueTimeout bounds how long an idle instance holds its memory while others are saved. It is then
 	// saved without a slot, because its exit and the boot of its successor would take more CPU time.
 	saveQueueTimeout = 3 * time.Second
+	// drainTimeout leaves half of the minute in which an idle instance must release its memory to the save.
+	drainTimeout = 30 * time.Second
 	// Suspension stops when the free space is below both minFreeDiskBytes and 1/minFreeDiskDivisor of the disk.
 	minFreeDiskBytes, minFreeDiskDivisor = 4 << 30, 10
 	// sleepHazardBackoff outlasts the revision, or the host process.
@@ -88,6 +91,7 @@ func (a *app) suspendInSaveSlot(ctx context.Context, spec driver.SuspendSpec) (d
 	if freeBytes < min((usedBytes+freeBytes)/minFreeDiskDivisor, minFreeDiskBytes) {
 		return nil, errors.New("the host's disk is almost full")
 	}
+	a.drainConnections(ctx)
 	queued, cancel := context.WithTimeout(ctx, saveQueueTimeout)
 	defer cancel()
 	if m.saveSlots.Acquire(queued, 1) == nil {
@@ -95,6 +99,17 @@ func (a *app) suspendInSaveSlot(ctx context.Context, spec driver.SuspendSpec) (d
 	}
 	spec.IdleDuration = time.Since(a.idleTime)
 	return a.getSuspender().Suspend(ctx, spec)
+}
+
+func (a *app) drainConnections(ctx context.Context) {
+	bounded, cancel := context.WithTimeout(ctx, drainTimeout)
+	defer cancel()
+	for len(a.drains) > 0 {
+		if a.drains[0](bounded); ctx.Err() != nil {
+			return
+		}
+		a.drains = slices.Delete(a.drains, 0, 1)
+	}
 }
 
 func (a *app) acquireBudget(cost driver.SuspensionCost) error {

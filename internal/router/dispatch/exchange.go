@@ -56,6 +56,8 @@ type Request struct {
 	Head  *http1.Request
 	Peer  *rewrite.Peer
 	Route routing.Route
+	// Sessions belongs to the client connection.
+	Sessions *ClientSessions
 	Pinning
 	// PinWaitDuration is how long the request has waited for another one's OnLeased.
 	PinWaitDuration time.Duration

@@ -35,6 +35,7 @@ type pendingRequest struct {
 	domain    string // routing.Route.Domain
 
 	clientConnectionID uint64 // session.Acquire.ClientConnectionID
+	clientSessions     *ClientSessions
 
 	refusalCode failure.Code // Request.Refusal
 	// failureCause is the host's explanation of the stream's reset.
@@ -53,7 +54,7 @@ type pendingRequest struct {
 
 func newPendingRequest(exchange *Exchange, request Request) *pendingRequest {
 	p := pendingRequestPool.Get().(*pendingRequest)
-	p.exchange = exchange
+	p.exchange, p.clientSessions = exchange, request.Sessions
 	p.domain, p.clientConnectionID = request.Route.Domain, request.Peer.GetConnectionID()
 	p.isPageLoad = (request.Revision != 0 || p.domain != "") && rewrite.IsPageLoad(request.Head, request.Peer)
 	p.applyPinning(request.Pinning)
@@ -99,7 +100,7 @@ func (p *pendingRequest) OpenStream(host *routing.Host, acquire session.Acquire)
 	isComplete := p.request.isEnded || p.request.head.Framing == session.BodyNone || p.request.head.Framing == session.BodyUpgrade
 	acquire.Domain, acquire.Revision, acquire.IsPreview, acquire.RejectsSuperseded = p.domain, e.revision, e.isPreview, p.isPinnedPageLoad
 	acquire.MayDeferLeased = acquire.MayDeferLeased && isOptimistic && isComplete && !p.isAwaited
-	acquire.ClientConnectionID = p.clientConnectionID
+	acquire.ClientConnectionID = p.clientSessions.add(open.client, p.clientConnectionID)
 	open.addExchange(e)
 	e.stream = open.client.Open(&acquire, (*streamHandler)(e))
 	if isOptimistic {

@@ -55,6 +55,7 @@ type connection struct {
 	timer    reactor.Timer
 	peer     rewrite.Peer
 	pins     dispatch.Pins
+	sessions dispatch.ClientSessions
 	exchange dispatch.Exchange
 	body     http1.BodyDecoder
 	upload   upload
@@ -97,6 +98,7 @@ type requestFlags struct {
 func (c *connection) attach(owner *worker, conn *reactor.Conn) {
 	if conn == nil {
 		c.projectCharge.Release()
+		c.sessions.Close()
 		owner.server.config.OnClosed()
 		return
 	}
@@ -190,6 +192,7 @@ func (c *connection) closeGracefully(expectsInput bool) {
 		onSent = func() { c.setResetOnClose(false) }
 	}
 	c.finishUpload()
+	c.sessions.Close()
 	c.detach()
 	c.worker.server.closer.Close(c.conn, c.projectCharge.TransferOwnership(), expectsInput && !c.isEOF, onSent)
 }
@@ -201,6 +204,7 @@ func (c *connection) abort() {
 	if c.responseOffset > 0 && linger.HasUnacknowledgedBytesBefore(c.conn, c.responseOffset) {
 		c.exchange.Cancel()
 		c.finishUpload()
+		c.sessions.Close()
 		c.detach()
 		c.worker.server.closer.AbortAfterOutput(c.conn, c.projectCharge.TransferOwnership())
 		return
@@ -214,6 +218,7 @@ func (c *connection) abort() {
 
 func (c *connection) releaseCharges() {
 	c.finishUpload()
+	c.sessions.Close()
 	c.projectCharge.Release()
 }
 

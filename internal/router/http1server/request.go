@@ -99,7 +99,7 @@ func (c *connection) startExchange(request *http1.Request, route routing.Route, 
 		refusalCode, c.request.isLast = failure.QueueFull, true
 	}
 	pinning := dispatch.Pinning{Revision: c.pins.Get(route), Refusal: refusalCode}
-	c.exchange.Begin(c.worker.Dispatcher, dispatch.Request{Head: request, Peer: &c.peer, Route: route, Pinning: pinning}, c)
+	c.exchange.Begin(c.worker.Dispatcher, dispatch.Request{Head: request, Peer: &c.peer, Route: route, Sessions: &c.sessions, Pinning: pinning}, c)
 	consumed := 0
 	if request.HasBody() {
 		consumed = c.readBody(input)

@@ -23,7 +23,7 @@ const (
 )
 
 // connection is one client connection. It implements reactor.Handler. Except for
-// mailbox and the constant peer, it belongs to the loop of its worker.
+// mailbox, sessions and the constant peer, it belongs to the loop of its worker.
 type connection struct {
 	worker  *worker
 	conn    *reactor.Conn
@@ -45,7 +45,8 @@ type connection struct {
 	projectCharge quota.Charge
 	idleTime      time.Duration // when the connection last became idle
 
-	pins dispatch.Pins
+	sessions dispatch.ClientSessions
+	pins     dispatch.Pins
 	// pinningServices each have a first stream without a lease, for which waitingStreams wait.
 	pinningServices []string
 	waitingStreams  []*stream
@@ -172,4 +173,5 @@ func (c *connection) cancelStreams() {
 	for _, open := range c.streams {
 		open.close()
 	}
+	c.sessions.Close()
 }

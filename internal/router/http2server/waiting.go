@@ -91,7 +91,7 @@ func (c *connection) dispatchWaitingStreams() {
 func (s *stream) startExchange(head *http1.Request, text []byte) {
 	c := s.connection
 	request := dispatch.Request{
-		Head: head, Peer: &c.peer, Route: s.route, Pinning: s.decidePinning(),
+		Head: head, Peer: &c.peer, Route: s.route, Sessions: &c.sessions, Pinning: s.decidePinning(),
 		PinWaitDuration: max(0, c.worker.Loop.Now()-s.arrivalTime), ReceiveWindow: defaultWindow,
 	}
 	s.acceptsBody = head.HasBody()

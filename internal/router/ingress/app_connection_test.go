@@ -2,8 +2,10 @@ package ingress_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,5 +24,29 @@ func TestAppConnectionIsReusedOnlyByItsClientConnection(t *testing.T) {
 			owners[address], previousAddress = index%2, address
 		}
 		require.Less(t, len(owners), requestCount, "no connection was reused")
+	})
+}
+
+func TestAppConnectionClosesAfterItsClientConnection(t *testing.T) {
+	routertest.RunForEachProtocol(t, func(t *testing.T, protocol string) {
+		closed := make(chan struct{})
+		f := routertest.Start(t, func(w http.ResponseWriter, _ *http.Request) {
+			defer close(closed)
+			conn, _, _ := http.NewResponseController(w).Hijack()
+			defer conn.Close()
+			fmt.Fprint(conn, "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok")
+			_, _ = io.Copy(io.Discard, conn)
+		})
+		client := f.NewClient(protocol)
+		require.Equal(t, "ok", client.Fetch(http.MethodGet, "app", nil).Text)
+		require.Eventually(t, func() bool {
+			client.CloseIdleConnections()
+			select {
+			case <-closed:
+				return true
+			default:
+				return false
+			}
+		}, routertest.WaitTimeout, time.Millisecond)
 	})
 }

@@ -70,6 +70,9 @@ func (h *ScriptedHost) Exited() <-chan struct{} { return nil }
 // IsCrashing implements forwarder.Instance.
 func (h *ScriptedHost) IsCrashing() bool { return false }
 
+// IsForkingServer implements forwarder.Instance.
+func (*ScriptedHost) IsForkingServer() bool { return false }
+
 // ForksPerConnection implements forwarder.Instance.
 func (*ScriptedHost) ForksPerConnection() bool { return false }
 

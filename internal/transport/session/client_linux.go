@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"net"
 
 	"cirrus.example/cirrus/internal/model/failure"
@@ -117,6 +118,11 @@ func (c *Client) Open(acquire *Acquire, handler ClientStreamHandler) *ClientStre
 	opened.writeFrame(frameAcquire, acquire.encode(c.scratch), nil)
 	c.silence.watch(opened, acquire.MayDeferLeased)
 	return (*ClientStream)(opened)
+}
+
+// ReportClientClosed tells the host that no further Acquire has clientConnectionID.
+func (c *Client) ReportClientClosed(clientConnectionID uint64) {
+	c.writeFrame(frameClientClosed, 0, binary.AppendUvarint(c.scratch, clientConnectionID), nil)
 }
 
 func (c *Client) handleFrame(received frame, target *stream) (ok bool) {

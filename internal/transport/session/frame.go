@@ -39,6 +39,8 @@ const (
 	frameCause
 	frameHold
 	frameConfirm
+	// frameClientClosed has stream ID zero, so a host that does not know it ignores it.
+	frameClientClosed
 )
 
 // ErrProtocol is wrapped by the error of a session whose peer sent an invalid frame.

@@ -15,6 +15,8 @@ import (
 type ServerHandler interface {
 	// NewStreamHandler returns the handler of a new stream. Its OnAcquire follows at once.
 	NewStreamHandler(stream *ServerStream) ServerStreamHandler
+	// OnClientClosed reports the end of a client connection that has been an Acquire.ClientConnectionID.
+	OnClientClosed(clientConnectionID uint64)
 	// OnClosed is the last call. It follows OnReset of every open stream.
 	OnClosed(err error)
 }
@@ -77,6 +79,13 @@ func (s *Server) handleFrame(received frame, target *stream) (ok bool) {
 		s.addStream(opened, received.streamID, handler)
 		opened.acceptsHead = true
 		handler.OnAcquire(&s.acquire)
+	case received.kind == frameClientClosed:
+		reader := payloadReader{rest: received.payload}
+		clientConnectionID := reader.readUint()
+		if reader.isMalformed {
+			return false
+		}
+		s.handler.OnClientClosed(clientConnectionID)
 	case target == nil:
 	case received.kind == frameHead && target.acceptsHead && s.head.decode(received.payload):
 		target.acceptsHead, target.acceptsData = false, s.head.Framing != BodyNone

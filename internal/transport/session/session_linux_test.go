@@ -33,6 +33,7 @@ func (r recorder) OnClosed(err error)              { r(err) }
 func (r recorder) OnAcquire(acquire *Acquire)      { r(*acquire) }
 func (r recorder) OnLeased(leased *Leased)         { r(*leased) }
 func (r recorder) OnHold()                         { r("hold") }
+func (r recorder) OnClientClosed(id uint64)        { r(id) }
 func (r recorder) OnConfirm()                      { r("confirm") }
 func (r recorder) OnRejected(rejection *Rejection) { r(*rejection) }
 func (r recorder) OnHead(head *ResponseHead)       { r(head.Status) }

@@ -47,10 +47,13 @@ func (h *History) LowerLimitTemporarily(openCount int32, now time.Duration) {
 }
 
 // LowerLimitPermanently records that openCount connections may have failed a request.
-func (h *History) LowerLimitPermanently(openCount int32) {
-	if previous := h.permanentLimit.Load(); previous == 0 || computeLimit(openCount) < previous {
-		h.permanentLimit.Store(computeLimit(openCount))
+func (h *History) LowerLimitPermanently(openCount int32) (limit int32, isLowered bool) {
+	limit, previous := computeLimit(openCount), h.permanentLimit.Load()
+	if previous != 0 && previous <= limit {
+		return previous, false
 	}
+	h.permanentLimit.Store(limit)
+	return limit, true
 }
 
 // computeLimit leaves slack for closes that the app has not seen yet.
