@@ -13,3 +13,7 @@ The product was right. Under the last load, the router offered TCP windows of 1.
 
 The test now applies the same threshold to those windows. It uses `h2c`, so that it can read the frames. With the budget
 of large uploads set to zero, it fails in both protocols, with a TCP window of 327,680 and a credit of 196,609 bytes.
+
+A review found that first replacement weaker than the old test: with a connection window of 256 KiB it passed, although
+the upload took 9 s. It now also checks the connection's credit, and fails there with 196,609 bytes. It checks the TCP
+window for HTTP/2 over TLS again too.

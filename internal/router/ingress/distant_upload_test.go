@@ -28,8 +28,8 @@ type delayedLink struct {
 	tasks chan func()
 	// tcpWindow is the largest window that a server has advertised after the first 8 MiB of an upload.
 	tcpWindow atomic.Uint32
-	// streamCredit is the largest WINDOW_UPDATE of a stream, on a connection with HTTP/2 and without TLS.
-	streamCredit atomic.Uint32
+	// These are the largest WINDOW_UPDATE of a stream and of the connection, with HTTP/2 and without TLS.
+	streamCredit, connectionCredit atomic.Uint32
 }
 
 // runInside runs task on the namespace's thread. Its sockets stay in the namespace.
@@ -109,8 +109,12 @@ func (l *delayedLink) observeConn(conn *net.TCPConn) observedConn {
 			if err != nil {
 				return
 			}
-			if update, isUpdate := frame.(*http2.WindowUpdateFrame); isUpdate && update.StreamID != 0 {
-				l.streamCredit.Store(max(l.streamCredit.Load(), update.Increment))
+			if update, isUpdate := frame.(*http2.WindowUpdateFrame); isUpdate {
+				credit := &l.streamCredit
+				if update.StreamID == 0 {
+					credit = &l.connectionCredit
+				}
+				credit.Store(max(credit.Load(), update.Increment))
 			}
 		}
 	}()
@@ -163,7 +167,7 @@ func writeBodySize(w http.ResponseWriter, r *http.Request) {
 func TestDistantUploadGetsALargeWindow(t *testing.T) {
 	t.Parallel()
 	const minWindow uint32 = 640 << 10
-	for _, protocol := range []string{"http1-tls", "h2c"} {
+	for _, protocol := range []string{"http1-tls", "h2", "h2c"} {
 		link := startDelayedLink(t)
 		var listeners ingress.Listeners
 		require.NoError(t, link.runInside(func() (err error) {
@@ -178,7 +182,8 @@ func TestDistantUploadGetsALargeWindow(t *testing.T) {
 		t.Logf("%s: %v, TCP window %d, stream credit %d", protocol, duration, link.tcpWindow.Load(), link.streamCredit.Load())
 		assert.Greater(t, link.tcpWindow.Load(), minWindow, protocol)
 		if protocol == "h2c" {
-			assert.Greater(t, link.streamCredit.Load(), minWindow)
+			assert.Greater(t, link.streamCredit.Load(), minWindow, "stream credit")
+			assert.Greater(t, link.connectionCredit.Load(), minWindow, "connection credit")
 		}
 	}
 }
