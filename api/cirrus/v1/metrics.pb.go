@@ -327,7 +327,7 @@ type Metrics struct {
 	Aborts map[string]int64 `protobuf:"bytes,5,rep,name=aborts,proto3" json:"aborts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// From a request's arrival at the router to the app's response head. Absent without responses.
 	Latency *Distribution `protobuf:"bytes,6,opt,name=latency,proto3" json:"latency,omitempty"`
-	// By kind: "resume", "spare", "clone" or "boot". Each time is that of a Wake.
+	// By kind: "resume", "clone" or "boot". Each time is that of a Wake.
 	Wakes           map[string]*Distribution `protobuf:"bytes,7,rep,name=wakes,proto3" json:"wakes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	InstanceSeconds float64                  `protobuf:"fixed64,8,opt,name=instance_seconds,json=instanceSeconds,proto3" json:"instance_seconds,omitempty"`
 	// The sum of each host's highest number of instances within one step.

@@ -16,13 +16,14 @@ type WakeKind string
 // The kinds of wakes.
 const (
 	WakeResume WakeKind = "resume"
-	WakeSpare  WakeKind = "spare"
-	WakeClone  WakeKind = "clone"
-	WakeBoot   WakeKind = "boot"
+	// WakeSpare is reserved for a boot that was saved in advance. No wake has it yet.
+	WakeSpare WakeKind = "spare"
+	WakeClone WakeKind = "clone"
+	WakeBoot  WakeKind = "boot"
 )
 
-// WakeKinds lists every WakeKind.
-var WakeKinds = []WakeKind{WakeResume, WakeSpare, WakeClone, WakeBoot}
+// WakeKinds lists the kinds that wakes have.
+var WakeKinds = []WakeKind{WakeResume, WakeClone, WakeBoot}
 
 // StatusClasses names the elements of Counts.Responses.
 var StatusClasses = []string{"1xx", "2xx", "3xx", "4xx", "5xx"}

@@ -7,7 +7,7 @@ import { html, nothing } from "../libraries.js";
 
 /** @typedef {import("../api.js").Metrics} Metrics */
 
-const WAKE_COLORS = { resume: COLORS.green, spare: COLORS.blue, clone: COLORS.violet, boot: COLORS.amber };
+const WAKE_COLORS = { resume: COLORS.green, clone: COLORS.violet, boot: COLORS.amber };
 
 /** @param {(string | undefined)[]} counts */
 const sumCounts = (counts) => counts.reduce((sum, count) => sum + Number(count ?? 0), 0);
