@@ -78,6 +78,24 @@ func TestImageIsTheRoot(t *testing.T) {
 	})
 }
 
+func TestImageKeepsTheAttributesOfItsRoot(t *testing.T) {
+	t.Parallel()
+	host := startPrivilegedImageHost(t)
+	command := []string{"sh", "-c", "chown web:extra / && chmod 1770 / && touch -d @1000 / && exec su web -c /probe"}
+	host.forEachStart(driver.BuildSpec{Image: host.addImageOnBase(artifact.ImageConfig{}), Command: command}, func(app *instance) {
+		assertOutputs(t, app, map[string]string{"stat -c '%a %u %g %Y' / && test -w /": "1770 33 500 1000"})
+	})
+}
+
+func TestImageCommandStartsAsInAContainer(t *testing.T) {
+	t.Parallel()
+	host := startImageHost(t)
+	root := host.addImageOnBase(artifact.ImageConfig{}, member{Name: "first/probe", Mode: 0o644}, member{Name: "second/probe/"})
+	spec := driver.BuildSpec{Image: root, StartMode: driver.StartBoot, Command: []string{"probe"}, Environment: []string{"PATH=/first:/second:/bin:/"}}
+	app := host.startInstance(host.buildImageSnapshot(spec))
+	assertOutputs(t, app, map[string]string{"tr '\\0' '\\n' < /proc/$PPID/environ | grep HOSTNAME": "HOSTNAME=" + app.sandbox.Hostnames().Own})
+}
+
 func TestImageKeepsItsChangesToTheHostsFile(t *testing.T) {
 	t.Parallel()
 	host := startImageHost(t)

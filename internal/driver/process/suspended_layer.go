@@ -42,7 +42,7 @@ func (s *suspension) saveLayer(output io.Writer) error {
 		}
 		return errors.Join(s.retainLayer(merged), merged.close())
 	}
-	s.result.snapshot.hasUpperArchive = len(changes) > 0
+	s.result.snapshot.hasUpperArchive = len(changes) > 0 || s.instance.sandbox.IDs() != 0
 	if err := s.retainLayer(s.instance.snapshot.layer); err != nil {
 		return err
 	}

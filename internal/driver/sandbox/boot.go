@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -40,6 +41,9 @@ func (s *Sandbox) Boot(ctx context.Context, command, environment []string) error
 	}
 	if root := s.spec.Root.Image; root != nil {
 		program.Call(stepEnterWorkingDirectory, unix.SYS_CHDIR, root.WorkingDirectory)
+		if !slices.ContainsFunc(environment, func(variable string) bool { return strings.HasPrefix(variable, "HOSTNAME=") }) {
+			environment = append(slices.Clip(environment), "HOSTNAME="+s.hostnames.Own)
+		}
 	}
 	if s.IDs() != 0 {
 		addBecomeImageUser(program, s.spec.Root.Image.Process)
@@ -74,13 +78,19 @@ func (s *Sandbox) Boot(ctx context.Context, command, environment []string) error
 	return fmt.Errorf("%w %q: %w", ErrInvalidCommand, command[0], err)
 }
 
+// addExecute skips a match that is not executable, as execvp does, and reports it only if no other follows.
 func addExecute(program *syscallvm.Program, command, environment []string) {
 	arguments, variables := addStringArray(program, command), addStringArray(program, environment)
-	for _, path := range ListCandidatePaths(command[0], environment) {
-		next := program.NewLabel()
-		program.JumpIfNotEqual(program.Try("test a path", unix.SYS_ACCESS, path, unix.F_OK), 0, next)
-		program.Call("execve", unix.SYS_EXECVE, path, arguments, variables)
-		program.Bind(next)
+	for _, skipsDenied := range []bool{true, false} {
+		for _, path := range ListCandidatePaths(command[0], environment) {
+			next := program.NewLabel()
+			program.JumpIfNotEqual(program.Try("test a path", unix.SYS_ACCESS, path, unix.F_OK), 0, next)
+			if skipsDenied {
+				program.JumpIfEqual(program.Try("execve", unix.SYS_EXECVE, path, arguments, variables), -int(unix.EACCES), next)
+			}
+			program.Call("execve", unix.SYS_EXECVE, path, arguments, variables)
+			program.Bind(next)
+		}
 	}
 	program.Fail("find the command", unix.ENOENT)
 }

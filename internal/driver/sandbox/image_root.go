@@ -55,17 +55,22 @@ func (s *Sandbox) IDs() userns.Range {
 
 // addImageRootAttributes precedes the mount of the overlay, whose root has the attributes of its upper directory.
 func (s *Sandbox) addImageRootAttributes(program *syscallvm.Program) error {
+	if s.IDs() != 0 {
+		program.Call("set the owner of /dev/shm", unix.SYS_CHOWN, temporaryDirectory, 0, 0)
+		program.Call("let every user reopen the output", unix.SYS_FCHMOD, unix.Stdout, 0o666)
+	}
+	program.Call("set the mode of /dev/shm", unix.SYS_CHMOD, temporaryDirectory, 0o1777)
+	if s.hasRestoredRoot {
+		return nil
+	}
 	root, err := s.pool.config.ImageReader.Lstat(s.spec.Root.Image.Tree, ".")
 	if err != nil {
 		return fmt.Errorf("read the image's root directory: %w", err)
 	}
 	if s.IDs() != 0 {
 		program.Call("set the owner of the root", unix.SYS_CHOWN, upperDirectory, root.UserID, root.GroupID)
-		program.Call("set the owner of /dev/shm", unix.SYS_CHOWN, temporaryDirectory, 0, 0)
-		program.Call("let every user reopen the output", unix.SYS_FCHMOD, unix.Stdout, 0o666)
 	}
 	program.Call("set the mode of the root", unix.SYS_CHMOD, upperDirectory, artifactfs.ConvertPermissions(root.Mode))
-	program.Call("set the mode of /dev/shm", unix.SYS_CHMOD, temporaryDirectory, 0o1777)
 	return nil
 }
 

@@ -21,6 +21,7 @@ func (s *Sandbox) restoreUpperDirectory(archive io.Reader) error {
 		return err
 	}
 	defer upper.Close()
+	s.hasRestoredRoot = s.IDs() != 0
 	return s.runAsSandboxUser(func() error {
 		err := layer.ExtractToRoot(archive, upper, s.IDs())
 		if hasNewName := s.spec.Identity.Hostnames.Own == ""; err == nil && hasNewName && s.spec.Root.Image != nil {

@@ -1,6 +1,7 @@
 package artifact
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -57,6 +58,8 @@ type ImageConfig struct {
 	StopSignal string `json:"stop_signal,omitempty"`
 	// Ports are the exposed TCP ports.
 	Ports []int `json:"ports,omitempty"`
+	// Volumes are absolute. Each is created as an ordinary directory if the layers lack it.
+	Volumes []string `json:"volumes,omitempty"`
 }
 
 type encodedImage struct {
@@ -132,13 +135,15 @@ func (c ImageConfig) Validate() error {
 			return fmt.Errorf("the image's EXPOSE port %d is outside the range 1 to %d", port, math.MaxUint16)
 		}
 	}
-	if c.WorkingDirectory == "" {
-		return nil
+	for _, directory := range append([]string{cmp.Or(c.WorkingDirectory, "/")}, c.Volumes...) {
+		if !path.IsAbs(directory) {
+			return fmt.Errorf("the image's WORKDIR or VOLUME %.200q is not absolute", directory)
+		}
+		if err := validateLayerPath(cleanLayerPath(directory)); err != nil {
+			return err
+		}
 	}
-	if !path.IsAbs(c.WorkingDirectory) {
-		return fmt.Errorf("the image's WORKDIR %.200q is not absolute", c.WorkingDirectory)
-	}
-	return validateLayerPath(cleanLayerPath(c.WorkingDirectory))
+	return nil
 }
 
 // ResolveCommand returns the arguments of the first process. As in `docker run`, override replaces only CMD.

@@ -76,12 +76,12 @@ func TestStoredLayerFormat(t *testing.T) {
 func TestStoredImageFormat(t *testing.T) {
 	stored := strings.ReplaceAll(`{"version":2,"kind":"image","layers":[{"digest":"D!","published":true},{"digest":"D!"}],"directory":"D!",`+
 		`"config":{"entrypoint":["init"],"command":["serve"],"environment":["A=b"],"working_directory":"/srv","user":"node",`+
-		`"stop_signal":"SIGQUIT","ports":[80]}}`, "D!", helloDigest)
+		`"stop_signal":"SIGQUIT","ports":[80],"volumes":["/data"]}}`, "D!", helloDigest)
 	expected := &artifact.Image{
 		Layers: []artifact.LayerReference{{Digest: helloDigest, IsPublished: true}, {Digest: helloDigest}}, Directory: helloDigest,
 		Config: artifact.ImageConfig{
 			Entrypoint: []string{"init"}, Command: []string{"serve"}, Environment: []string{"A=b"},
-			WorkingDirectory: "/srv", User: "node", StopSignal: "SIGQUIT", Ports: []int{80},
+			WorkingDirectory: "/srv", User: "node", StopSignal: "SIGQUIT", Ports: []int{80}, Volumes: []string{"/data"},
 		},
 	}
 	description, err := artifact.Parse([]byte(stored))

@@ -62,6 +62,15 @@ func BuildTrees(image *artifact.Image, store LayerStore) (*Trees, error) {
 			return nil, err
 		}
 	}
+	for _, volume := range image.Config.Volumes {
+		file, err := m.findInode(volume)
+		if file == nil && err == nil {
+			_, err = m.createDirectories(volume)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w: VOLUME %.200q: %w", ErrInvalidImage, volume, err)
+		}
+	}
 	m.root.removeDevices()
 	trees, linkCounts := &Trees{Process: process}, countLinks(m.root)
 	if base != nil {

@@ -122,6 +122,13 @@ func TestBaseTreeIsSharedAndPrivateTreeHasOnlyDifferences(t *testing.T) {
 	}
 }
 
+func TestMissingVolumesAreCreated(t *testing.T) {
+	store, config := &imagefstest.Store{}, artifact.ImageConfig{Volumes: []string{"/a", "/a/c", "/link/data"}}
+	root, err := store.BuildRoot(store.ImportImage(t, config, 1, parseLayer(t, "a/ a/b=1 link->a")))
+	require.NoError(t, err)
+	require.Equal(t, "a/ a/b=1 a/c/ a/data/ link->a", formatRoot(t, store, root))
+}
+
 func TestReadsSpanBlobs(t *testing.T) {
 	content := make([]byte, 9<<20+5)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)

@@ -27,7 +27,7 @@ func openRemote(ctx context.Context, text string) (*Image, error) {
 	if err != nil {
 		return nil, errors.New("it is neither of the form [REGISTRY/]NAME[:TAG][@DIGEST] nor a path that starts with . or /")
 	}
-	puller, err := remote.NewPuller(remote.WithAuthFromKeychain(authn.DefaultKeychain))
+	puller, err := remote.NewPuller(remote.WithAuthFromKeychain(authn.NewMultiKeychain(authn.DefaultKeychain, podmanKeychain{})))
 	if err != nil {
 		return nil, err
 	}

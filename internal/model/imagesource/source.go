@@ -105,6 +105,9 @@ func convertConfig(config v1.Config) artifact.ImageConfig {
 	if config.WorkingDir != "" {
 		converted.WorkingDirectory = path.Join("/", config.WorkingDir)
 	}
+	for _, volume := range slices.Sorted(maps.Keys(config.Volumes)) {
+		converted.Volumes = append(converted.Volumes, path.Join("/", volume))
+	}
 	ports := map[int]bool{}
 	for exposed := range config.ExposedPorts {
 		if port, err := strconv.ParseUint(strings.TrimSuffix(strings.ToLower(exposed), "/tcp"), 10, 16); err == nil && port > 0 {

@@ -3,15 +3,18 @@ package imagesource_test
 import (
 	"archive/tar"
 	"bytes"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
 	"log"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/google/go-containerregistry/pkg/name"
@@ -195,12 +198,13 @@ func TestOnlyPathsAreResolved(t *testing.T) {
 func TestConfigurationIsConverted(t *testing.T) {
 	image, err := imagesource.Open(t.Context(), imagesourcetest.WriteArchive(t, imagesourcetest.NewImage(t, v1.Config{
 		Entrypoint: []string{""}, Cmd: []string{"serve"}, Env: []string{"A=b"}, WorkingDir: "srv/", User: "node", StopSignal: "SIGINT",
-		ExposedPorts: map[string]struct{}{"80": {}, "80/tcp": {}, "53/udp": {}},
+		ExposedPorts: map[string]struct{}{"80": {}, "80/tcp": {}, "53/udp": {}}, Volumes: map[string]struct{}{"data/": {}},
 	})))
 	require.NoError(t, err)
 	defer image.Close()
 	require.Equal(t, artifact.ImageConfig{
 		Command: []string{"serve"}, Environment: []string{"A=b"}, WorkingDirectory: "/srv", User: "node", StopSignal: "SIGINT", Ports: []int{80},
+		Volumes: []string{"/data"},
 	}, image.Config)
 }
 
@@ -222,4 +226,26 @@ func TestTagIsResolvedOnce(t *testing.T) {
 	requireLayers(t, image, "amd64")
 	requireImage(t, image.Reference, "amd64")
 	requireImage(t, "docker://"+tag.String(), "moved")
+}
+
+func TestPodmanLoginAppliesBesideADockerConfiguration(t *testing.T) {
+	handler, requiresLogin := registry.New(registry.Logger(log.New(io.Discard, "", 0))), atomic.Bool{}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, password, _ := r.BasicAuth(); requiresLogin.Load() && password != "password" {
+			w.Header().Set("WWW-Authenticate", "Basic")
+			w.WriteHeader(http.StatusUnauthorized)
+			return
+		}
+		handler.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	tag, err := name.NewTag(strings.TrimPrefix(server.URL, "http://") + "/web:latest")
+	require.NoError(t, err)
+	require.NoError(t, remote.Write(tag, newImage(t, "amd64", "private")))
+	requiresLogin.Store(true)
+	t.Setenv("DOCKER_CONFIG", filepath.Dir(writeFile(t, "config.json", []byte(`{"auths": {}}`))))
+	requireRefusal(t, tag.String(), "docker login")
+	auth := base64.StdEncoding.EncodeToString([]byte("user:password"))
+	t.Setenv("REGISTRY_AUTH_FILE", writeFile(t, "auth.json", fmt.Appendf(nil, `{"auths": {%q: {"auth": %q}}}`, tag.RegistryStr(), auth)))
+	requireImage(t, tag.String(), "private")
 }

@@ -35,11 +35,11 @@ const (
 )
 
 // Archive writes the entries of upper, whose files may total maxBytes, to output.
-// Unless ids is zero, it records their owners as IDs of the sandbox.
+// Unless ids is zero, it records their owners as IDs of the sandbox, and also upper itself.
 func Archive(output io.Writer, upper *os.Root, maxBytes int64, ids userns.Range) error {
 	archive := tar.NewWriter(output)
 	remainingBytes, firstNames := maxBytes, map[uint64]string{}
-	err := walkInCreationOrder(upper, ".", func(name string) error {
+	archiveEntry := func(name string) error {
 		header, err := buildHeader(upper, name, ids, firstNames)
 		if err != nil {
 			return fmt.Errorf("save %q: %w", name, err)
@@ -52,8 +52,13 @@ func Archive(output io.Writer, upper *os.Root, maxBytes int64, ids userns.Range)
 			return archive.WriteHeader(header)
 		}
 		return withFile(upper, name, func(file *os.File) error { return archiveFile(archive, header, file) })
-	})
-	if err != nil {
+	}
+	if ids != 0 {
+		if err := archiveEntry("."); err != nil {
+			return err
+		}
+	}
+	if err := walkInCreationOrder(upper, ".", archiveEntry); err != nil {
 		return err
 	}
 	return archive.Flush() // without the trailer, an unchanged directory is an empty stream
@@ -201,9 +206,9 @@ func extractEntry(root *os.Root, parent int, header *tar.Header, contents io.Rea
 		}
 	}
 	times := []unix.Timespec{unix.NsecToTimespec(header.AccessTime.UnixNano()), unix.NsecToTimespec(header.ModTime.UnixNano())}
-	return errors.Join(
-		unix.UtimesNanoAt(parent, path.Base(header.Name), times, unix.AT_SYMLINK_NOFOLLOW),
-		unix.UtimesNanoAt(parent, ".", []unix.Timespec{parentStatus.Atim, parentStatus.Mtim}, 0))
+	return errors.Join( // The entry "." is its own parent.
+		unix.UtimesNanoAt(parent, ".", []unix.Timespec{parentStatus.Atim, parentStatus.Mtim}, 0),
+		unix.UtimesNanoAt(parent, path.Base(header.Name), times, unix.AT_SYMLINK_NOFOLLOW))
 }
 
 // restoreOwner sets the mode last, because chown clears the setuid and setgid bits.
