@@ -89,7 +89,7 @@ func (d *Deployer) DeployVersion(ctx context.Context, group *workload.Group, ind
 		ArtifactDigest: d.ArtifactDigest,
 		Command:        []string{"./testapp"},
 		Env:            map[string]string{"VERSION": version, "HEAP_MB": strconv.Itoa(group.HeapMegabytes)},
-		Settings:       &cirrusv1.Settings{ShareSnapshot: new(true), StartMode: new(group.GetStartMode())},
+		Settings:       &cirrusv1.Settings{ShareSnapshot: new(true), StartMode: new(group.GetStartMode(index))},
 	}
 	if group.RunsRealApps() {
 		request = d.newRealRequest(group, index)

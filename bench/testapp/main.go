@@ -55,7 +55,7 @@ func main() {
 	heapMegabytes, _ := strconv.Atoi(os.Getenv("HEAP_MB"))
 	keepAliveTimeout, _ := time.ParseDuration(os.Getenv("KEEP_ALIVE_TIMEOUT"))
 	a := &app{
-		bootID:        strconv.FormatInt(time.Now().UnixNano(), 36), // A use of crypto/rand would prevent cloning.
+		bootID:        strconv.FormatInt(time.Now().UnixNano(), 36), // After a use of crypto/rand, earlier releases would not clone.
 		version:       os.Getenv("VERSION"),
 		logsRequests:  os.Getenv("LOG_REQUESTS") == "1",
 		heap:          make([]byte, heapMegabytes<<20),
@@ -91,18 +91,20 @@ func (a *app) countRequests(next http.Handler) http.Handler {
 		a.mutex.Lock()
 		a.requestCount++
 		a.activeCount++
-		activeCount := a.activeCount
+		requestCount, activeCount := a.requestCount, a.activeCount
 		a.peakActiveCount = max(a.peakActiveCount, activeCount)
 		a.mutex.Unlock()
 		a.logEvent("begin", r)
-		sendEvent("begin", r, time.Now())
+		sendEvent("begin", r, time.Now(), fmt.Sprint(a.bootID, "/", requestCount))
 		if brokerAddress != "" && r.FormValue("id") != "" {
 			getBrokerSession().runStep("request")
 		}
 		defer func() {
 			a.logEvent("end", r)
 			a.mutex.Lock()
-			a.activeCount--
+			if a.activeCount--; a.activeCount == 0 {
+				closeEventSocket()
+			}
 			a.mutex.Unlock()
 		}()
 		if a.dropsRequests.Load() {

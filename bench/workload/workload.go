@@ -41,17 +41,19 @@ type Group struct {
 	HeapMegabytes int `json:"heap_mb"`
 	// Settings maps deploy flags, without their leading hyphens, to values.
 	Settings map[string]string `json:"settings"`
+	// AlternatesStartModes gives the default start mode to each service with an even index that would be cloned.
+	AlternatesStartModes bool `json:"alternates_start_modes"`
 	// Broker applies only in the fault suite, which runs that server.
 	Broker BrokerUse `json:"broker"`
 }
 
-// GetStartMode returns the start mode of the group's services. Unless Settings has one, the test app is cloned,
+// GetStartMode returns the start mode of the service at index. Unless Settings has one, the test app is cloned,
 // so that a few snapshots serve any number of services. A real app, or one that connects during its boot, gets the default.
-func (g *Group) GetStartMode() string {
+func (g *Group) GetStartMode(index int) string {
 	if mode, exists := g.Settings["start-mode"]; exists {
 		return mode
 	}
-	if g.RunsRealApps() || g.Broker != "" && g.Broker != BrokerLazy {
+	if g.RunsRealApps() || g.Broker != "" && g.Broker != BrokerLazy || g.AlternatesStartModes && index%2 == 0 {
 		return "auto"
 	}
 	return "clone"

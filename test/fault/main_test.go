@@ -47,7 +47,8 @@ func loadWorkload(t *testing.T, groups ...workload.Group) *workload.Workload {
 }
 
 func newGroup(name string, count int, maxConcurrency, idleTimeout string) workload.Group {
-	return workload.Group{Name: name, Count: count, Images: count, Settings: map[string]string{"max-concurrency": maxConcurrency, "idle-timeout": idleTimeout}}
+	settings := map[string]string{"max-concurrency": maxConcurrency, "idle-timeout": idleTimeout}
+	return workload.Group{Name: name, Count: count, Images: count, AlternatesStartModes: true, Settings: settings}
 }
 
 // loadSpreadWorkload adds a saturated service with enough instances to need hosts beyond its replicas.

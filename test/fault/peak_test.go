@@ -34,6 +34,9 @@ func startPeakCluster(t *testing.T, options testbed.Options) *testbed.Cluster {
 	if *executable != "" {
 		options.BuildExecutable = func() string { return *executable }
 	}
+	for _, group := range options.Workload.Groups {
+		group.Settings["start-mode"] = "clone" // The rates of these scenarios assume a scale-out without boots.
+	}
 	return testbed.Start(t, options)
 }
 

@@ -77,7 +77,7 @@ func startPreviousRelease(t *testing.T) *testbed.Cluster {
 	testbed.SkipWithoutClusterCPUs(t)
 	released := harness.BuildRelease(t, harness.ThirdRelease)
 	t.Parallel() // The build precedes this call, because the compiler would starve running clusters.
-	return startCluster(t, testbed.Options{HostCount: 5, Workload: loadUpgradeWorkload(t), BuildExecutable: func() string { return released }})
+	return startCluster(t, testbed.Options{HostCount: 5, Workload: loadUpgradeWorkload(t), ClonesByDefault: true, BuildExecutable: func() string { return released }})
 }
 
 func runUpgrade(t *testing.T, upgradeCluster func(*testbed.Cluster)) {
@@ -133,7 +133,9 @@ func TestUpgradeAcrossProtocolVersions(t *testing.T) {
 	for _, group := range description.Groups {
 		delete(group.Settings, "start-mode")
 	}
-	cluster := startCluster(t, testbed.Options{HostCount: 5, Workload: description, BuildExecutable: func() string { return released }})
+	cluster := startCluster(t, testbed.Options{
+		HostCount: 5, Workload: description, BuildExecutable: func() string { return released }, ClonesByDefault: true, IgnoresStartModes: true,
+	})
 	cluster.UpgradeAllNodes(harness.BuildProgram(t, "cmd/cirrus"), func() {
 		harness.WaitUntil(t, "the upgraded controller names the mismatch", func() bool {
 			log, _ := os.ReadFile(cluster.Controllers[0].LogFile)

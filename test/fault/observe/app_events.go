@@ -49,7 +49,8 @@ func (l *Log) RecordAppEvents(ctx context.Context, listener net.Listener, machin
 					return
 				}
 				event := Observation{Machine: machine}
-				if _, err := fmt.Sscan(line, &event.Kind, &event.ID, &event.Time); err != nil {
+				fieldCount, err := fmt.Sscan(line, &event.Kind, &event.ID, &event.Time, &event.BootStep)
+				if err != nil && (fieldCount < 3 || event.Kind == Begin) {
 					l.recordError(fmt.Errorf("parse the app event %q: %w", line, err))
 					return
 				}

@@ -39,6 +39,8 @@ type Observation struct {
 	Machine   string    `json:"machine"`
 	ID        string    `json:"id,omitempty"`
 	Processes []Process `json:"processes,omitempty"`
+	// BootStep, of a Begin, is "BOOT_ID/REQUEST_COUNT".
+	BootStep string `json:"boot_step,omitempty"`
 }
 
 // Process is one instance in the process table.

@@ -99,7 +99,7 @@ func (c *checker) mayHaveRepinned(service *service, acknowledgements []acknowled
 func (c *checker) checkBoots(service *service) {
 	instancesByBoot := map[string]string{}
 	for _, r := range service.requests {
-		if !service.isInBootMode || r.BootID == "" {
+		if service.startMode != "boot" || r.BootID == "" {
 			continue
 		}
 		if other := cmp.Or(instancesByBoot[r.BootID], r.Instance); other != r.Instance {

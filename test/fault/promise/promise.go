@@ -36,6 +36,9 @@ type Evidence struct {
 	// RemainingResources describes the sockets, images, FUSE files and orphaned processes that exist
 	// at the deadline of RemainingLeases, or later if that is not empty. Services that can be suspended have been deleted since.
 	RemainingResources []string
+	// CloningEndTimes has the hosts that began with a release whose default start mode clones the test app,
+	// each with the time of its upgrade, or zero if it had none.
+	CloningEndTimes map[string]time.Time
 	// ClockSkew bounds the difference between any two machines' clocks.
 	ClockSkew time.Duration
 }
@@ -47,8 +50,7 @@ type service struct {
 	idleTimeout     time.Duration
 	shutdownTimeout time.Duration
 	initialVersion  string
-	isInBootMode    bool
-	isCloned        bool
+	startMode       string
 	brokerUse       workload.BrokerUse
 	requests        []*request
 	deploys         []*history.Record
@@ -67,6 +69,8 @@ type request struct {
 	deliveryCount    int
 	deliveryTime     int64
 	appOpenUntilTime int64
+	// deliveryHost and bootStep come from the app's event, so they need no response.
+	deliveryHost, bootStep string
 }
 
 type checker struct {
@@ -96,6 +100,7 @@ func Check(evidence Evidence) (*Report, error) {
 		c.checkBoots(service)
 		c.checkLeases(service)
 		c.checkSessions(service)
+		c.checkSingleUse(service)
 		c.checkFreshness(service)
 		c.countResumes(service)
 		c.checkCap(service)
@@ -121,8 +126,7 @@ func (c *checker) groupByService() ([]*service, error) {
 		}
 		for index := range group.Count {
 			added := &service{name: group.FormatService(index), maxConcurrency: maxConcurrency, idleTimeout: idleTimeout, initialVersion: group.FormatService(index % group.Images)}
-			added.isCloned = group.GetStartMode() == "clone"
-			added.isInBootMode, added.brokerUse = group.Settings["start-mode"] == "boot", group.Broker
+			added.startMode, added.brokerUse = group.GetStartMode(index), group.Broker
 			added.reportsEvents, added.shutdownTimeout = !group.RunsRealApps(), shutdownTimeout
 			services, servicesByName[added.name] = append(services, added), added
 		}
@@ -157,7 +161,7 @@ func (c *checker) groupByService() ([]*service, error) {
 		case event.Kind == observe.Begin:
 			c.hasAppEvents = true
 			request.deliveryCount++
-			request.deliveryTime = event.Time
+			request.deliveryTime, request.deliveryHost, request.bootStep = event.Time, event.Machine, event.BootStep
 		case event.Kind == observe.Open:
 			request.appOpenUntilTime = max(request.appOpenUntilTime, event.Time)
 		}

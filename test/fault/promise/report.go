@@ -64,7 +64,8 @@ const (
 	CountRequestsAfterDeploy = "responses on connections opened after a deploy"
 	CountServicesAtCap       = "services seen at their cap"
 	CountProcesses           = "instances in process samples"
-	CountResumes             = "resumes of booted instances"
+	CountResumes             = "resumes of apps that connect during their boot"
+	CountOtherResumes        = "resumes of other apps"
 	CountJobs                = "acknowledged jobs"
 	CountUnsettledMachines   = "machines with instances in their last sample"
 )

@@ -30,16 +30,42 @@ func (c *checker) checkSteps() {
 	}
 }
 
+// mayBeClone reports whether the instance on host that received r may share its boot without a resume.
+func (c *checker) mayBeClone(service *service, r *request, host string) bool {
+	if service.startMode != "auto" || service.connectsDuringBoot() {
+		return service.startMode == "clone"
+	}
+	endTime, beganCloning := c.CloningEndTimes[host]
+	return beganCloning && (endTime.IsZero() || r.StartTime < endTime.UnixNano())
+}
+
+func (s *service) connectsDuringBoot() bool {
+	return s.brokerUse != "" && s.brokerUse != workload.BrokerLazy
+}
+
+// checkSingleUse finds two requests with the same number in one boot, which needs two uses of one image.
+func (c *checker) checkSingleUse(service *service) {
+	requestsByStep := map[string]*request{}
+	for _, r := range service.requests {
+		if r.bootStep == "" || c.mayBeClone(service, r, r.deliveryHost) {
+			continue
+		}
+		if first := requestsByStep[r.bootStep]; first != nil {
+			c.report.addViolation(RepeatedResume, r.Record, "request %s on %s also was step %s", first.ID, first.deliveryHost, r.bootStep)
+		}
+		requestsByStep[r.bootStep] = r
+	}
+}
+
 // checkFreshness finds a resume although another host had answered a request since the boot's first response.
-// Clones share a boot without a resume.
 func (c *checker) checkFreshness(service *service) {
-	answered := slices.DeleteFunc(slices.Clone(service.requests), func(r *request) bool { return r.BootID == "" || service.isCloned })
+	answered := slices.DeleteFunc(slices.Clone(service.requests), func(r *request) bool { return r.BootID == "" })
 	slices.SortFunc(answered, func(a, b *request) int { return cmp.Compare(a.FirstByteTime, b.FirstByteTime) })
 	firstByBoot, seenInstances := map[string]*request{}, map[string]bool{}
 	for index, wake := range answered {
 		first, isNewInstance := cmp.Or(firstByBoot[wake.BootID], wake), !seenInstances[wake.Instance]
 		firstByBoot[wake.BootID], seenInstances[wake.Instance] = first, true
-		if wake.IsWake && isNewInstance && first.Instance != wake.Instance {
+		if wake.IsWake && isNewInstance && first.Instance != wake.Instance && !c.mayBeClone(service, wake, wake.host) {
 			c.checkResume(first, wake, answered[:index])
 		}
 	}
@@ -58,18 +84,19 @@ func (c *checker) checkResume(first, wake *request, earlier []*request) {
 	}
 }
 
-// countResumes counts the instances that continued the boot of an earlier one. An app that connects during its boot is not cloned.
+// countResumes counts the instances that continued the boot of an earlier one.
 func (c *checker) countResumes(service *service) {
-	if service.brokerUse == "" || service.brokerUse == workload.BrokerLazy {
-		return
-	}
 	instances, boots := map[string]bool{}, map[string]bool{}
 	for _, r := range service.requests {
-		if r.BootID != "" {
+		if r.BootID != "" && !c.mayBeClone(service, r, r.host) {
 			instances[r.Instance], boots[r.BootID] = true, true
 		}
 	}
-	c.report.Counts[CountResumes] += len(instances) - len(boots)
+	if service.connectsDuringBoot() {
+		c.report.Counts[CountResumes] += len(instances) - len(boots)
+	} else {
+		c.report.Counts[CountOtherResumes] += len(instances) - len(boots)
+	}
 }
 
 func (c *checker) checkSessions(service *service) {

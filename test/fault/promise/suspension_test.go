@@ -1,7 +1,9 @@
 package promise
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -52,12 +54,30 @@ func TestSuspensionRules(t *testing.T) {
 			}
 		}
 	}
+	// repeatStep adds two requests, at 10 and 20, with the same number in one boot.
+	repeatStep := func(startMode string, cloningEndTimes map[string]time.Time) func(*script) {
+		return func(s *script) {
+			s.Groups[0].Settings["start-mode"], s.CloningEndTimes = startMode, cloningEndTimes
+			for _, start := range []int64{10, 20} {
+				id := s.addResponse(start, start+1, history.Complete).ID
+				index := slices.IndexFunc(s.Observations, func(event observe.Observation) bool { return event.ID == id })
+				s.Observations[index].Machine, s.Observations[index].BootStep = "host-1", "a/1"
+			}
+		}
+	}
+	upgradeAt := func(offset int64) map[string]time.Time {
+		return map[string]time.Time{"host-1": time.Unix(0, convertTime(offset))}
+	}
 	for name, test := range map[string]struct {
 		prepare       func(*script)
 		expectedRules []Rule
 	}{
 		"distinct steps":                 {addEvents(observe.Step, "a/1", "a/2", "b/1"), nil},
 		"repeated step":                  {addEvents(observe.Step, "a/1", "a/2", "a/2"), []Rule{RepeatedResume}},
+		"repeated request number":        {repeatStep("auto", nil), []Rule{RepeatedResume}},
+		"requested clones":               {repeatStep("clone", nil), nil},
+		"clones before an upgrade":       {repeatStep("auto", upgradeAt(30)), nil},
+		"clones after an upgrade":        {repeatStep("auto", upgradeAt(5)), []Rule{RepeatedResume}},
 		"resume after a remote run":      {resumeAfter("host-2", 50), []Rule{StaleResume}},
 		"resume after a partition":       {resumeAfter("host-2", 105, Fault{PartitionedHosts: hosts}), []Rule{StaleResume}},
 		"resume after a local overlap":   {resumeAfter("host-1", 50), nil},

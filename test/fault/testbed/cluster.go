@@ -38,6 +38,10 @@ type Options struct {
 	Workload               *workload.Workload
 	// BuildExecutable, if set, returns a replacement for the cirrus of the checkout.
 	BuildExecutable func() string
+	// ClonesByDefault declares that BuildExecutable returns a release whose default start mode clones the test app.
+	ClonesByDefault bool
+	// IgnoresStartModes declares that this release stores no start mode, so its revisions have the default after an upgrade.
+	IgnoresStartModes bool
 	// LosesUnsyncedWrites gives each machine its own filesystem, from which PowerOff drops unsynced writes.
 	LosesUnsyncedWrites bool
 	// HostCPUs, if set, confines hosts and their instances.
@@ -64,6 +68,8 @@ type Cluster struct {
 	observations *observe.Log
 	broker       *observe.Broker // nil if no group uses it
 	namesByIP    sync.Map
+	// cloningEndTimes is promise.Evidence.CloningEndTimes.
+	cloningEndTimes map[string]time.Time
 	// orphans holds the descendants that hosts had when they were killed.
 	orphans       []procfs.ProcStat
 	deployer      *load.Deployer
@@ -86,6 +92,12 @@ func Start(t *testing.T, options Options) *Cluster {
 	}
 	c.createDirectory()
 	c.createMachines()
+	if options.ClonesByDefault {
+		c.cloningEndTimes = map[string]time.Time{}
+		for _, host := range c.Hosts {
+			c.cloningEndTimes[host.Name] = time.Time{}
+		}
+	}
 	c.startObservers()
 	c.startBroker()
 	t.Cleanup(func() {
@@ -156,7 +168,7 @@ func (c *Cluster) createMachines() {
 		machine.Node = node
 		machine.runTool("cp", "-a", machine.DataDir, machine.getCredentialsPath())
 		// A host suspends nothing on an almost full filesystem, which the shared one may be.
-		if c.options.LosesUnsyncedWrites || machine.Role == pki.RoleHost && c.usesBroker() {
+		if c.options.LosesUnsyncedWrites || machine.Role == pki.RoleHost && len(c.listSuspendableServices()) > 0 {
 			machine.createFilesystem()
 		}
 	}

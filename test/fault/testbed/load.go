@@ -139,7 +139,7 @@ func (c *Cluster) Finish() *promise.Report {
 		maxIdleTimeout = max(maxIdleTimeout, idleTimeout)
 	}
 	deadline := time.Now().Add(maxIdleTimeout + promise.ReleaseTimeout)
-	// The first wait precedes deleteBrokerServices, which would hide the processes and leases of those services.
+	// The first wait precedes deleteSuspendableServices, which would hide the processes and leases of those services.
 	pollUntil(deadline, func() bool { return len(c.SampleInstances())+len(c.countLeases()) == 0 })
 	c.SampleInstances()
 	evidence := promise.Evidence{Groups: c.options.Workload.Groups, Records: c.records, Changes: c.Changes, RemainingLeases: c.countLeases()}
@@ -147,10 +147,11 @@ func (c *Cluster) Finish() *promise.Report {
 	if len(evidence.RemainingLeases) > 0 {
 		deadline = time.Now().Add(promise.ReleaseTimeout)
 	}
-	c.deleteBrokerServices()
+	c.deleteSuspendableServices()
 	pollUntil(deadline, func() bool { return len(c.SampleInstances())+len(c.listResources()) == 0 })
 	c.SampleInstances()
 
+	evidence.CloningEndTimes = c.cloningEndTimes
 	evidence.Sessions, evidence.RemainingResources = c.ListSessions(), c.listResources()
 	for _, fault := range c.faults {
 		require.False(c.t, fault.End.IsZero(), "%s has not been repaired", fault.Description)
@@ -176,6 +177,7 @@ func (c *Cluster) RequirePromises() []*history.Record {
 	}
 	if c.broker != nil {
 		require.Positive(c.t, report.Counts[promise.CountResumes], promise.CountResumes)
+		require.Positive(c.t, report.Counts[promise.CountOtherResumes], promise.CountOtherResumes)
 		require.Positive(c.t, report.Counts[promise.CountJobs], promise.CountJobs)
 	}
 	for _, traffic := range c.options.Workload.Traffic {

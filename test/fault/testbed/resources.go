@@ -45,13 +45,22 @@ func (c *Cluster) ListSessions() []observe.Session {
 	return c.broker.ListSessions()
 }
 
-// deleteBrokerServices deletes the services whose suspended instances would otherwise remain.
-func (c *Cluster) deleteBrokerServices() {
+func (c *Cluster) listSuspendableServices() (services []string) {
 	for _, group := range c.options.Workload.Groups {
-		for index := 0; index < group.Count && group.Broker != ""; index++ {
-			_, err := c.API.DeleteService(c.t.Context(), &cirrusv1.DeleteServiceRequest{Service: group.FormatService(index)})
-			require.NoError(c.t, err)
+		for index := range group.Count {
+			if group.Broker != "" || group.GetStartMode(index) == "auto" || c.options.IgnoresStartModes {
+				services = append(services, group.FormatService(index))
+			}
 		}
+	}
+	return services
+}
+
+// deleteSuspendableServices deletes the services whose suspended instances would otherwise remain.
+func (c *Cluster) deleteSuspendableServices() {
+	for _, service := range c.listSuspendableServices() {
+		_, err := c.API.DeleteService(c.t.Context(), &cirrusv1.DeleteServiceRequest{Service: service})
+		require.NoError(c.t, err)
 	}
 }
 

@@ -19,7 +19,7 @@ func (c *Cluster) UpgradeNode(machine *Machine, executable string) {
 	restart := c.beginFault("upgrade "+machine.Name, machines, &promise.Fault{
 		FailedRouters: listRouterAddresses(machines), AffectsControllers: machine.Role == pki.RoleController,
 	})
-	c.stopGracefully(machine)
+	c.stopForUpgrade(machine)
 	c.executable, restart.undo = executable, machine.startNode
 	restart.Repair()
 	c.WaitForRecovery()
@@ -30,23 +30,26 @@ func (c *Cluster) UpgradeNode(machine *Machine, executable string) {
 func (c *Cluster) UpgradeAllNodes(executable string, whileMixed func()) {
 	first := c.Controllers[0]
 	outage := c.failMachines("upgrade", slices.Concat(c.Routers, c.Hosts, c.Controllers), func(machine *Machine) {
-		c.stopGracefully(machine)
+		c.stopForUpgrade(machine)
 		if machine == first {
 			c.executable = executable
 			first.startNode()
 			whileMixed()
-			c.stopGracefully(first)
+			c.stopForUpgrade(first)
 		}
 	}, (*Machine).startNode)
 	outage.Repair()
 	c.WaitForRecovery()
 }
 
-func (c *Cluster) stopGracefully(machine *Machine) {
+func (c *Cluster) stopForUpgrade(machine *Machine) {
 	machine.process.isExitExpected.Store(true)
 	machine.signalNode(syscall.SIGTERM)
 	select {
 	case <-machine.process.exited:
+		if _, isCloningHost := c.cloningEndTimes[machine.Name]; isCloningHost {
+			c.cloningEndTimes[machine.Name] = time.Now()
+		}
 	case <-time.After(harness.WaitTimeout):
 		require.FailNow(c.t, machine.Name+" did not exit after SIGTERM")
 	}
