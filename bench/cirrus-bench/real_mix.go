@@ -51,6 +51,7 @@ func newRealMixCommand() *cobra.Command {
 	flags.BoolVar(&b.mix.UsesWarmup, "warmup", false, "deploy with --warmup for each route")
 	flags.StringVar(&b.mix.StartMode, "start-mode", "", "deploy with this --start-mode")
 	flags.StringVar(&b.mix.Suspend, "suspend", "", "deploy with this --suspend")
+	flags.StringVar(&b.mix.BaseImage, "base-image", "", "image with the apps' runtimes, which is published as a base; each app is deployed on it")
 	flags.IntVar(&b.mix.FollowUpCount, "follow-ups", 0, "requests to send after each wake; the slowest is reported")
 	flags.DurationVar(&b.mix.IdleTimeout, "idle-timeout", time.Second, "idle timeout of the real services")
 	flags.StringVar(&b.mix.DatabaseURL, "database-url", os.Getenv("DATABASE_URL"), "PostgreSQL server for half of the services (default: $DATABASE_URL)")

@@ -17,6 +17,8 @@ import (
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/bench/realapps"
 	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/host/storage/images"
+	"cirrus.example/cirrus/internal/model/artifact"
 )
 
 const (
@@ -57,6 +59,9 @@ func (m *Mix) BuildApps(ctx context.Context) error {
 
 // Deploy deploys serviceCount services, which use the apps in turn. Every second service of an app uses the database.
 func (m *Mix) Deploy(ctx context.Context, api *client.Client, namePrefix string, serviceCount int) ([]*Service, error) {
+	if err := m.publishBase(ctx, api); err != nil {
+		return nil, err
+	}
 	services := make([]*Service, serviceCount)
 	deploys, ctx := errgroup.WithContext(ctx)
 	deploys.SetLimit(deployConcurrency)
@@ -72,6 +77,19 @@ func (m *Mix) Deploy(ctx context.Context, api *client.Client, namePrefix string,
 		})
 	}
 	return services, deploys.Wait()
+}
+
+func (m *Mix) publishBase(ctx context.Context, api *client.Client) error {
+	if m.BaseImage == "" {
+		return nil
+	}
+	base, err := api.AddBase(ctx, "real-mix", m.BaseImage, nil)
+	image := &artifact.Image{}
+	for _, layer := range base.GetLayers() {
+		image.Layers = append(image.Layers, artifact.LayerReference{Digest: layer.GetDigest(), IsPublished: true})
+	}
+	m.baseTree = images.FormatBaseTree(image)
+	return err
 }
 
 // Redeploy deploys a new revision of each of services in turn, until ctx ends.
@@ -97,11 +115,8 @@ func (m *Mix) deployService(ctx context.Context, api *client.Client, service *Se
 	if _, err := api.SetProject(ctx, &cirrusv1.SetProjectRequest{Name: service.Name}); err != nil {
 		return err
 	}
-	if service.ArtifactDigest, err = api.UploadDirectory(ctx, service.Name, directory, nil); err != nil {
-		return err
-	}
 	request := &cirrusv1.DeployRequest{
-		Project: service.Name, Service: "app", ArtifactDigest: service.ArtifactDigest, Command: service.App.Command,
+		Project: service.Name, Service: "app", Command: service.App.Command,
 		Secrets:  map[string]string{"SECRET": service.GetSecret()},
 		Settings: &cirrusv1.Settings{IdleTimeout: durationpb.New(m.IdleTimeout), Warmup: &cirrusv1.Warmup{}},
 	}
@@ -121,11 +136,21 @@ func (m *Mix) deployService(ctx context.Context, api *client.Client, service *Se
 			request.Settings.Warmup.Requests = append(request.Settings.Warmup.Requests, &cirrusv1.WarmupRequest{Path: route + "?seed=0", Count: warmupRequestCount})
 		}
 	}
-	service.request = proto.CloneOf(request)
-	result, err := api.DeployRevision(ctx, request, nil)
+	var result *cirrusv1.DeployResponse
+	if request.Image = m.BaseImage; request.Image != "" {
+		result, err = api.DeployImage(ctx, directory, request, nil)
+	} else {
+		result, err = api.DeployDirectory(ctx, directory, request, nil)
+	}
 	if err != nil {
 		return err
 	}
+	status, err := api.GetService(ctx, &cirrusv1.GetServiceRequest{Project: request.Project, Service: request.Service})
+	if err != nil {
+		return err
+	}
+	service.ArtifactDigest = status.GetRevision().GetArtifactDigest()
+	service.request, request.ArtifactDigest = request, service.ArtifactDigest
 	address, err := url.Parse(result.GetUrl())
 	if err != nil {
 		return err

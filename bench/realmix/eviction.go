@@ -24,7 +24,7 @@ func (m *Mix) evictFiles(service *Service) (err error) {
 		artifacts, _ := filepath.Glob(filepath.Join(hostDirectory, "artifacts", "*"+service.ArtifactDigest+"*")) // fails only for a malformed pattern
 		artifactCount += len(artifacts)
 		for _, directory := range artifacts {
-			err = errors.Join(err, evictTree(directory), EvictVerifiedCopy(directory))
+			err = errors.Join(err, m.evictArtifact(service, directory))
 		}
 		for m.openWakeCount.Load() > 0 { // An eviction would discard the readahead of those wakes.
 			time.Sleep(time.Millisecond)
@@ -37,15 +37,34 @@ func (m *Mix) evictFiles(service *Service) (err error) {
 	return err
 }
 
+// evictArtifact keeps the files of the base, as it keeps those of /usr.
+func (m *Mix) evictArtifact(service *Service, directory string) (err error) {
+	if m.BaseImage == "" {
+		return errors.Join(evictTree(directory), EvictVerifiedCopy(directory))
+	}
+	// The service is alone in its project. The pattern matches its layers, their checksums and its tree.
+	paths, _ := filepath.Glob(filepath.Join(directory, "../../*", service.Name+".*"))
+	err = evictMountedTree(directory, artifactfs.Tree{Kind: artifactfs.PrivateTree, Name: filepath.Base(directory), BaseName: m.baseTree})
+	for _, path := range paths {
+		err = errors.Join(err, evictTree(path))
+	}
+	return err
+}
+
 // EvictVerifiedCopy evicts the pages that instances have read of an artifact's directory, which belong to their host's FUSE mount.
 func EvictVerifiedCopy(directory string) error {
+	return evictMountedTree(directory, artifactfs.Tree{Name: directory})
+}
+
+// evictMountedTree takes the directory of any artifact on the host.
+func evictMountedTree(directory string, tree artifactfs.Tree) error {
 	cluster, err := clusterfile.Read(filepath.Join(directory, "../../.."))
 	if err != nil {
 		return err
 	}
 	for _, host := range cluster.ListNodes(pki.RoleHost) {
 		for _, root := range fusemount.ListRoots(host.PID) {
-			err = errors.Join(err, evictTree(filepath.Join(root, artifactfs.Tree{Name: directory}.FormatSubdirectoryName())))
+			err = errors.Join(err, evictTree(filepath.Join(root, tree.FormatSubdirectoryName())))
 		}
 	}
 	return err

@@ -38,6 +38,8 @@ type Mix struct {
 	UsesWarmup                 bool
 	// StartMode and Suspend are the settings of those names. Empty selects the default.
 	StartMode, Suspend string
+	// BaseImage, if set, is published as a base, and each app's directory is deployed on it.
+	BaseImage string
 	// HasUnseenRoute keeps each app's last route out of the warm-up and all requests, except for one wake under load.
 	HasUnseenRoute bool
 	// WakeLog gets one JSON object for each wake.
@@ -53,6 +55,7 @@ type Mix struct {
 	openWakeCount atomic.Int64
 	releases      sync.WaitGroup
 	isUnderLoad   bool
+	baseTree      string
 
 	mutex    sync.Mutex
 	series   map[string]*report.Series

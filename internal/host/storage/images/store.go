@@ -111,8 +111,8 @@ func exists(path string) bool {
 	return err == nil
 }
 
-// formatBaseTree returns "" for an image that begins with no published layer.
-func formatBaseTree(image *artifact.Image) string {
+// FormatBaseTree returns imagefs.Root.BaseTree, which is "" for an image that begins with no published layer.
+func FormatBaseTree(image *artifact.Image) string {
 	var digests []string
 	for _, layer := range image.Layers[:image.CountBaseLayers()] {
 		digests = append(digests, layer.Digest)
@@ -136,7 +136,7 @@ func (s *Store) LoadRoot(key string, image *artifact.Image) (*imagefs.Root, erro
 	if err != nil {
 		return nil, err
 	}
-	root := &imagefs.Root{Tree: key, BaseTree: formatBaseTree(image)}
+	root := &imagefs.Root{Tree: key, BaseTree: FormatBaseTree(image)}
 	return root, json.Unmarshal(content, &root.Process)
 }
 
@@ -180,7 +180,7 @@ func (s *Store) buildTrees(key string, image *artifact.Image) (*imagefs.Trees, e
 }
 
 func (s *Store) writeTrees(key string, image *artifact.Image, trees *imagefs.Trees) error {
-	if path := s.formatPath(formatBaseTree(image)); trees.Base != nil && !exists(path) {
+	if path := s.formatPath(FormatBaseTree(image)); trees.Base != nil && !exists(path) {
 		if err := checkedfile.Write(path, trees.Base); err != nil {
 			return err
 		}
@@ -238,7 +238,7 @@ func (s *Store) Collect(cutoff time.Time) (layerKeys map[string]bool, err error)
 		for _, layerKey := range ListLayerKeys(key, image) {
 			layerKeys[layerKey] = true
 		}
-		isLive[s.formatPath(key)], isLive[s.formatPath(formatBaseTree(image))] = true, true
+		isLive[s.formatPath(key)], isLive[s.formatPath(FormatBaseTree(image))] = true, true
 	}
 	entries, _ := os.ReadDir(s.directory)
 	for _, entry := range entries {
