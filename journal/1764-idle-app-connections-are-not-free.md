@@ -51,8 +51,11 @@ None of these was built.
 
 ## Results
 
-The tester's five scripts pass, in one run each on a loaded machine. The two waits fell to 0.24 s and 0.02 s. CPU was not measured again.
-The costs are a frame for each client connection and session, and new dials after a slow first response.
+The tester's five scripts pass, in two runs each on a loaded machine. The two waits fell to 0.24 s and 0.02 s.
+With 30 clients that stay connected behind HAProxy, one request waited 0.26 s and the later ones at most 0.02 s. The memory test also passes with threads, and with a forking server whose clients stay.
+
+The costs are a frame for each client connection and session, and new dials after a slow first response. A slow response that happens to follow a retired connection's close
+lowers the limit for a minute, which makes the app's connections like those behind nginx. CPU was not measured again.
 
 ## Tests
 
