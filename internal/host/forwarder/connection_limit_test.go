@@ -88,6 +88,7 @@ func TestRefusalThatFailsARequestIsNotRepeated(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const limit = 8
 			f := newFixture(t, ProtocolHTTP1)
+			f.disableStarvationCheck()
 			f.serveRaw(func(conn net.Conn, _ int) bool {
 				if f.grant.Endpoint.openCount.Load() > limit {
 					return respondWith(refusal, false)(conn, 0)
