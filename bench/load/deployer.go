@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 
@@ -31,6 +33,8 @@ type Deployer struct {
 	PartIndex, PartCount int
 	// BrokerAddress, if set, is the server for groups with a Broker. Their VERSION is a secret, which each deploy rotates.
 	BrokerAddress string
+	// BaseImage, if set, is the reference of an image with /testapp, for groups with UsesOCIImage.
+	BaseImage string
 	// AppsDirectory has the built real apps. Every second service of each app uses DatabaseURL, if it is set.
 	AppsDirectory, DatabaseURL string
 	// RetryCount is how often DeployAll logs and repeats a service's failed deploy.
@@ -108,9 +112,25 @@ func (d *Deployer) DeployVersion(ctx context.Context, group *workload.Group, ind
 			return "", fmt.Errorf("group %q: setting %s: %w", group.Name, flag, err)
 		}
 	}
-	result, err := d.API.DeployRevision(ctx, request, nil)
+	result, err := d.sendDeploy(ctx, group, request, version)
 	if err != nil {
 		return "", fmt.Errorf("deploy %s: %w", request.GetService(), err)
 	}
 	return result.GetRevision(), nil
+}
+
+func (d *Deployer) sendDeploy(ctx context.Context, group *workload.Group, request *cirrusv1.DeployRequest, version string) (*cirrusv1.DeployResponse, error) {
+	if !group.UsesOCIImage || d.BaseImage == "" {
+		return d.API.DeployRevision(ctx, request, nil)
+	}
+	directory, err := os.MkdirTemp("", "cirrus-layer-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(directory)
+	if err := os.WriteFile(filepath.Join(directory, "version"), []byte(version), 0o644); err != nil {
+		return nil, err
+	}
+	request.Image, request.Command = d.BaseImage, []string{"/testapp"}
+	return d.API.DeployImage(ctx, directory, request, nil)
 }

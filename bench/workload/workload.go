@@ -45,6 +45,8 @@ type Group struct {
 	AlternatesStartModes bool `json:"alternates_start_modes"`
 	// Broker applies only in the fault suite, which runs that server.
 	Broker BrokerUse `json:"broker"`
+	// UsesOCIImage applies only there too. Each deploy then puts a layer of its own on a base with the test app.
+	UsesOCIImage bool `json:"uses_oci_image"`
 }
 
 // GetStartMode returns the start mode of the service at index. Unless Settings has one, the test app is cloned,

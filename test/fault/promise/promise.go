@@ -55,7 +55,7 @@ type service struct {
 	requests        []*request
 	deploys         []*history.Record
 	changes         []Change
-	// reportsEvents is false for real apps, whose deliveries are not observed.
+	// reportsEvents is false for real apps and images, whose deliveries are not observed.
 	reportsEvents bool
 	// peakOpenCount is a lower bound, which checkCap sets.
 	peakOpenCount int
@@ -127,7 +127,7 @@ func (c *checker) groupByService() ([]*service, error) {
 		for index := range group.Count {
 			added := &service{name: group.FormatService(index), maxConcurrency: maxConcurrency, idleTimeout: idleTimeout, initialVersion: group.FormatService(index % group.Images)}
 			added.startMode, added.brokerUse = group.GetStartMode(index), group.Broker
-			added.reportsEvents, added.shutdownTimeout = !group.RunsRealApps(), shutdownTimeout
+			added.reportsEvents, added.shutdownTimeout = !group.RunsRealApps() && !group.UsesOCIImage, shutdownTimeout
 			services, servicesByName[added.name] = append(services, added), added
 		}
 	}

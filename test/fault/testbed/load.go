@@ -3,18 +3,22 @@ package testbed
 import (
 	"cmp"
 	"context"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
 	"time"
 
+	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/stretchr/testify/require"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/bench/history"
 	"cirrus.example/cirrus/bench/load"
 	"cirrus.example/cirrus/bench/workload"
+	"cirrus.example/cirrus/internal/model/imagefs/imagefstest"
+	"cirrus.example/cirrus/internal/model/imagesource/imagesourcetest"
 	"cirrus.example/cirrus/test/fault/observe"
 	"cirrus.example/cirrus/test/fault/promise"
 	"cirrus.example/cirrus/test/harness"
@@ -34,10 +38,24 @@ func (c *Cluster) deployServices() {
 	digest, err := c.API.UploadDirectory(c.t.Context(), "", harness.BuildTestApp(c.t), nil)
 	require.NoError(c.t, err)
 	c.deployer = &load.Deployer{API: c.API, ArtifactDigest: digest}
+	if slices.ContainsFunc(c.options.Workload.Groups, func(group workload.Group) bool { return group.UsesOCIImage }) {
+		c.deployer.BaseImage = c.publishBase()
+	}
 	if c.broker != nil {
 		c.deployer.BrokerAddress = c.broker.Address
 	}
 	require.NoError(c.t, c.deployer.DeployAll(c.t.Context(), c.options.Workload.Groups))
+}
+
+// publishBase returns the path of an image with the test app.
+func (c *Cluster) publishBase() string {
+	executable, err := os.ReadFile(harness.BuildProgram(c.t, "bench/testapp"))
+	require.NoError(c.t, err)
+	layer := imagefstest.EncodeLayer(c.t, imagefstest.Member{Name: "testapp", Content: string(executable)})
+	path := imagesourcetest.WriteArchive(c.t, imagesourcetest.NewImage(c.t, v1.Config{User: "65532"}, layer))
+	_, err = c.API.AddBase(c.t.Context(), "testapp", path, nil)
+	require.NoError(c.t, err)
+	return path
 }
 
 func (c *Cluster) startGenerator(ctx context.Context, duration time.Duration, routers []*Machine, traffic []workload.Traffic) (wait func() []*history.Record) {
