@@ -108,6 +108,25 @@ func TestDeployUploadsLostLayersAgain(t *testing.T) {
 	require.Equal(t, []string{"public", "private"}, c.fetchLayers("default", "web"))
 }
 
+func TestOneCommandReplacesAllCorruptLayers(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	contents := strings.Fields("a b c d e f g h")
+	for _, upload := range []func(){
+		func() { requireDeploy(t, c.api, "web", "", contents...) },
+		func() {
+			require.NoError(t, getError(c.api.AddBase(t.Context(), "base", writeImage(t, contents...), nil)))
+		},
+	} {
+		upload()
+		for _, path := range c.listBlobPaths(0) {
+			require.NoError(t, os.WriteFile(path, []byte("corrupt"), 0o600))
+		}
+		upload()
+	}
+	requireDeploy(t, c.api, "web", "8 in a base", contents...)
+	require.Equal(t, contents, c.fetchLayers("default", "web"))
+}
+
 func TestProjectsShareOnlyBases(t *testing.T) {
 	c := startCluster(t, clusterOptions{})
 	first, second := c.newTenant("first"), c.newTenant("second")

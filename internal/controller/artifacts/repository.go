@@ -147,11 +147,14 @@ func (r *Repository) FindMissingBlobs(ctx context.Context, project string, diges
 		if err := validateBlobName(project, digest); err != nil {
 			return err
 		}
-		isPresent[index] = r.config.Disk.Retain(project, digest)
+		// A corrupt file or object counts as missing, since an upload may be the only way to replace it.
+		if r.config.Disk.Retain(project, digest) {
+			_, _, err := r.readLocalBlob(project, digest)
+			isPresent[index] = err == nil
+		}
 		if isPresent[index] || r.config.Bucket == nil {
 			return nil
 		}
-		// A corrupt object counts as missing, since only an upload can replace it.
 		_, err := r.config.Bucket.Get(ctx, project, digest, artifact.NewBlobVerifier(digest))
 		isPresent[index] = err == nil
 		if errors.Is(err, fs.ErrNotExist) {

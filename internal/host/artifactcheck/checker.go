@@ -79,7 +79,7 @@ func (c *Checker) RecordExtraction(key, directory string) error {
 		return fmt.Errorf("compute the checksums of artifact %s: %w", key, err)
 	}
 	c.setVerified(key, true)
-	go func() { _, _ = c.LoadDescription(key) }() // The next check repeats a failed download.
+	go func() { _, _ = c.loadManifest(key) }() // The next check repeats a failed download.
 	return nil
 }
 
@@ -169,8 +169,17 @@ func (c *Checker) addMissingChecksums(key, directory string) error {
 	return c.checksums.renewSet(key, directory)
 }
 
-// LoadDescription parses the local copy of a manifest. It replaces one that is missing or does not match its digest.
+// LoadDescription parses the local copy of a manifest.
 func (c *Checker) LoadDescription(key string) (artifact.Description, error) {
+	content, err := c.loadManifest(key)
+	if err != nil {
+		return artifact.Description{}, err
+	}
+	return artifact.Parse(content)
+}
+
+// loadManifest replaces a local copy that is missing or does not match its digest.
+func (c *Checker) loadManifest(key string) ([]byte, error) {
 	project, digest, _ := strings.Cut(key, ".")
 	path := filepath.Join(c.config.ManifestDirectory, key)
 	data, _ := os.ReadFile(path)
@@ -179,13 +188,13 @@ func (c *Checker) LoadDescription(key string) (artifact.Description, error) {
 		ctx, cancel := context.WithTimeout(c.ctx, manifestTimeout)
 		defer cancel()
 		if content, err = c.config.FetchBlob(ctx, project, digest); err != nil {
-			return artifact.Description{}, err
+			return nil, err
 		}
 		if err := errors.Join(os.MkdirAll(c.config.ManifestDirectory, 0o700), os.WriteFile(path, artifact.EncodeBlob(content), 0o600)); err != nil {
 			slog.Warn("cannot store the manifest of an artifact", "error", err)
 		}
 	}
-	return artifact.Parse(content)
+	return content, nil
 }
 
 // Collect forgets the artifacts that the host no longer has, unless their manifest or checksums

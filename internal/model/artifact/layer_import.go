@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bufio"
 	"cmp"
+	"compress/bzip2"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -19,6 +20,11 @@ import (
 
 const (
 	zstdMagic = "\x28\xb5\x2f\xfd"
+	// skippableMagic follows a byte from 0x50 to 0x5f in a zstd frame without content, with which pzstd begins.
+	skippableMagic = "\x2a\x4d\x18"
+	xzMagic        = "\xfd7zXZ\x00"
+	// bzip2Magic follows "BZh" and a digit, which alone could begin the name of a tar member.
+	bzip2Magic = "1AY&SY"
 	// maxWindowSize is the default limit of the zstd program, and the window of `zstd --long`.
 	maxWindowSize = 128 << 20
 
@@ -72,16 +78,20 @@ func ImportLayer(input io.Reader, sink LayerSink) (*Layer, error) {
 	return &Layer{DiffID: hex.EncodeToString(hash.Sum(nil)), Entries: importer.entries, Blobs: importer.content.blobs}, nil
 }
 
-// Decompress recognizes gzip and zstd by their first bytes, and passes any other input through.
+// Decompress recognizes gzip, zstd and bzip2 by their first bytes, and passes any other input through.
 func Decompress(input io.Reader) (io.ReadCloser, error) {
 	buffered := bufio.NewReaderSize(input, readBufferSize)
-	prefix, err := buffered.Peek(len(zstdMagic))
-	switch {
+	peeked, err := buffered.Peek(4 + len(bzip2Magic))
+	switch prefix := string(peeked); {
 	case err != nil && !errors.Is(err, io.EOF):
 		return nil, err
-	case strings.HasPrefix(string(prefix), gzipMagic):
+	case strings.HasPrefix(prefix, gzipMagic):
 		return gzip.NewReader(buffered)
-	case string(prefix) == zstdMagic:
+	case strings.HasPrefix(prefix, "BZh") && strings.HasSuffix(prefix, bzip2Magic):
+		return io.NopCloser(bzip2.NewReader(buffered)), nil
+	case strings.HasPrefix(prefix, xzMagic):
+		return nil, errors.New("it is compressed with xz; decompress it, or use gzip, zstd or bzip2")
+	case strings.HasPrefix(prefix, zstdMagic), prefix != "" && prefix[0]>>4 == 5 && strings.HasPrefix(prefix[1:], skippableMagic):
 		decoder, err := zstd.NewReader(buffered, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxWindowSize))
 		if err != nil {
 			return nil, err

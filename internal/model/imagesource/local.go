@@ -23,7 +23,7 @@ import (
 var (
 	// transportPrefixes are those of skopeo and podman. The content of a file decides how it is read.
 	transportPrefixes = []string{"docker-archive:", "oci-archive:", "oci:"}
-	archiveSuffixes   = []string{".tar", ".tar.gz", ".tgz", ".tar.zst"}
+	archiveSuffixes   = []string{".tar", ".tar.gz", ".tgz", ".tar.zst", ".tar.bz2", ".tar.xz"}
 )
 
 // location is a file or directory, and the tag of one of its images or "".
@@ -115,6 +115,9 @@ func readLayout(ctx context.Context, open fileOpener, tag string) (*Image, v1.Ha
 	if err != nil {
 		return nil, v1.Hash{}, err
 	}
+	if _, err := readDocument(open("manifest.json")); err == nil && len(index.Manifests) == 0 {
+		return readDockerArchive(open, tag) // Docker 25.0 lists no image that was saved by its ID.
+	}
 	index.Manifests, err = selectTag(index.Manifests, tag, func(descriptor v1.Descriptor) (id string, tags []string) {
 		tags = []string{descriptor.Annotations["io.containerd.image.name"], descriptor.Annotations["org.opencontainers.image.ref.name"]}
 		return descriptor.Digest.Hex, slices.DeleteFunc(tags, func(tag string) bool { return tag == "" })
@@ -175,8 +178,11 @@ func selectTag[T any](candidates []T, tag string, describe func(T) (id string, t
 		id, tags := describe(candidate)
 		name := cmp.Or(tags...)
 		allTags[name] = true
-		// A tool may have added a registry to the name.
-		if tag == "" || slices.ContainsFunc(tags, func(found string) bool { return strings.HasSuffix("/"+found, "/"+tag) }) {
+		// tag may omit the registry, or the whole name.
+		isMatch := func(found string) bool {
+			return strings.HasSuffix("/"+found, "/"+tag) || strings.HasSuffix(found, ":"+tag)
+		}
+		if tag == "" || slices.ContainsFunc(tags, isMatch) {
 			selected, ids[id], names[name] = append(selected, candidate), true, true
 		}
 	}

@@ -27,7 +27,8 @@ func openRemote(ctx context.Context, text string) (*Image, error) {
 	if err != nil {
 		return nil, errors.New("it is neither of the form [REGISTRY/]NAME[:TAG][@DIGEST] nor a path that starts with . or /")
 	}
-	puller, err := remote.NewPuller(remote.WithAuthFromKeychain(authn.NewMultiKeychain(authn.DefaultKeychain, podmanKeychain{})))
+	puller, err := remote.NewPuller(remote.WithAuthFromKeychain(authn.NewMultiKeychain(authn.DefaultKeychain, podmanKeychain{})),
+		remote.WithTransport(stallGuard{remote.DefaultTransport}))
 	if err != nil {
 		return nil, err
 	}

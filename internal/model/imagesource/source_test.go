@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -124,8 +125,16 @@ func TestArchivesAsUsersSaveThem(t *testing.T) {
 	compressedLayout, err := exec.Command("tar", "-cz", "-C", layoutDirectory, ".").Output()
 	require.NoError(t, err)
 	archive := readFile(t, imagesourcetest.WriteArchive(t, newImage(t, "amd64", "amd64")))
+	const endMarkerSize = 1024
+	emptyIndex := imagefstest.EncodeLayer(t, imagefstest.Member{Name: "index.json", Content: `{"schemaVersion":2,"manifests":null}`})
+	compressWithBzip2 := exec.Command("python3", "-c", "import bz2, sys; sys.stdout.buffer.write(bz2.compress(sys.stdin.buffer.read()))")
+	compressWithBzip2.Stdin = bytes.NewReader(archive)
+	bzip2Archive, err := compressWithBzip2.Output()
+	require.NoError(t, err)
 	for name, content := range map[string][]byte{
-		"image.tar": archive, "no suffix: plain": archive, "image.tar.zst": artifact.EncodeBlob(archive),
+		"image.tar.bz2": bzip2Archive, "empty-index.tar": slices.Concat(archive[:len(archive)-endMarkerSize], emptyIndex),
+		"skippable-frame.tar.zst": append([]byte("\x50\x2a\x4d\x18\x00\x00\x00\x00"), artifact.EncodeBlob(archive)...),
+		"image.tar":               archive, "no suffix: plain": archive, "image.tar.zst": artifact.EncodeBlob(archive),
 		"old.tar": encodeOldArchive(t, "amd64"), "layout.tgz": compressedLayout,
 	} {
 		path := writeFile(t, name, content)
@@ -162,6 +171,7 @@ func TestTagSelectsOneOfSeveralImages(t *testing.T) {
 	}))
 	requireRefusal(t, path, "several images")
 	requireImage(t, path+":web:2", "2")
+	requireImage(t, path+":1", "1")
 }
 
 func TestUnusableFilesAreExplained(t *testing.T) {
@@ -169,6 +179,7 @@ func TestUnusableFilesAreExplained(t *testing.T) {
 	for expected, path := range map[string]string{
 		`built for "linux/arm64", but hosts run linux/amd64`: imagesourcetest.WriteArchive(t, newImage(t, "arm64", "")),
 		`built for "linux/arm64, linux/arm/v7"`:              writeLayout(t, map[string]v1.ImageIndex{"latest": newIndex(t, "arm64", "arm/v7")}),
+		"compressed with xz":                                 writeFile(t, "image.tar.xz", []byte("\xfd7zXZ\x00content")),
 		"not docker export":                                  writeFile(t, "export.tar", encodeLayer(t, "")),
 		"no complete tar archive: unexpected EOF":            writeFile(t, "truncated.tar", archive[:len(archive)/2]),
 		"no complete tar archive: archive/tar":               writeFile(t, "text.tar", bytes.Repeat([]byte("text"), 1000)),
