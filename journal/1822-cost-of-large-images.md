@@ -20,12 +20,17 @@ two small deploys the controllers had peaked at 95 to 146, and the hosts at 130 
 | Four verifications, and four blobs in a copy between controllers | 221 | 232–297 | 213–232 |
 | 8 MiB of blobs in an extraction | 234 | 242–277 | 205–220 |
 
-Nothing grew with the image. The memory was blobs in flight: 4 MiB each, as a file, a message and decoded, and doubled by
+Nothing grew with the image's bytes. The memory was blobs in flight: 4 MiB each, as a file, a message and decoded, and doubled by
 the garbage collector. The guess that decoding was most of a controller's share was wrong. A heap profile after the
 second row showed 62 MB of files and 29 MB of messages on the sender, and 51 MB of receive buffers on a peer.
 
 The controller that receives the upload still exceeds the target, since it serves both peers and a host or more at once.
-Hosts that fetch from each other would remove that. A layer with many more entries adds its manifest; that was not measured.
+Hosts that fetch from each other would remove that.
+
+The number of entries does count. With 480,000 files of 4 KiB, near the limit, a host peaked at 499 MiB, the client at 367
+and a single controller at 233; with 200,000 of 10 KiB, at 261, 214 and 172. Dropping one parse of each manifest, the map of
+link counts and the growth of the index's buffers left 484 MiB, so only the first was kept. What remains is presumably a
+decoded manifest beside the merged tree, which a streaming decoder and a more compact tree would shrink.
 
 ## Redeploy
 
