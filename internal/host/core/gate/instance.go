@@ -154,7 +154,28 @@ func (g *Gate) updateInstance(instance *instance, now time.Duration) {
 	}
 }
 
-// isReapable is the reaper's only rule. It runs under the same serialization as
+// isUnused reports whether the instance has no lease, and no request can have reached it.
+func (i *instance) isUnused() bool { return i.requestCount == i.undeliveredCount }
+
+// stopUnusedInstances stops the surplus of a scale-out before the pool's last used instances. Only the instance
+// that stops last can be suspended, and one that became ready after a burst would have the latest idle deadline.
+func (g *Gate) stopUnusedInstances(pool *pool, now time.Duration) {
+	hasUsedInstance := false
+	for _, instance := range pool.instances {
+		if instance.state == Ready && !instance.isUnused() {
+			if hasUsedInstance = true; !g.isReapable(instance, now) {
+				return
+			}
+		}
+	}
+	for _, instance := range pool.instances {
+		if hasUsedInstance && instance.state == Ready && instance.isUnused() {
+			g.stopInstance(instance)
+		}
+	}
+}
+
+// isReapable is the reaper's rule. It runs under the same serialization as
 // Acquire, so a request either gets its lease first or finds the instance gone.
 func (g *Gate) isReapable(instance *instance, now time.Duration) bool {
 	return instance.leases.length == 0 && g.isDue(instance.pool.service, g.computeIdleDeadline(instance), now)

@@ -44,6 +44,25 @@ func TestPackingLetsSurplusInstancesStop(t *testing.T) {
 	require.Len(t, f.output.Stops, 2)
 }
 
+func TestUnusedInstanceStopsBeforeTheLastUsedOne(t *testing.T) {
+	f := newFixture(t, 10, 1)
+	first := f.acquireLease(Request{})
+	f.queueRequests(1)
+	unusedID := f.output.Restores[0].Instance
+	f.Release(first.Lease, Completed, f.now)
+	f.Release(f.takeDecisions()[0].Lease, Completed, f.now)
+	f.advanceClock(time.Second)
+	require.Equal(t, 1, f.finishRestores(failure.None))
+
+	f.advanceClock(idleTimeout - time.Second - 1)
+	require.Empty(t, f.output.Stops)
+	f.advanceClock(1)
+	require.Equal(t, []InstanceAction{
+		{Instance: unusedID, Service: "app", Revision: 1}, {Instance: first.Instance, Service: "app", Revision: 1, RequestCount: 2},
+	}, f.output.Stops)
+	f.requireDormant()
+}
+
 func TestSupersededInstanceStopsSoonAfterItsLastStream(t *testing.T) {
 	f := newFixture(t, 10, 10)
 	stream := f.acquireLease(Request{})

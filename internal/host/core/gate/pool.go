@@ -84,6 +84,7 @@ func (g *Gate) updatePool(pool *pool, now time.Duration) {
 	if pool.waiters.length > 0 {
 		g.returnExpiredWaiters(pool, now)
 	}
+	g.stopUnusedInstances(pool, now)
 	pool.instances = slices.DeleteFunc(pool.instances, func(instance *instance) bool {
 		g.updateInstance(instance, now)
 		return instance.state == Stopping

@@ -76,7 +76,7 @@ func (g *Gate) StopUnusedResumes(service *Service, now time.Duration) {
 	}
 	for _, pool := range service.activity.pools {
 		for _, instance := range pool.instances {
-			if instance.state == Ready && instance.isResume && instance.requestCount == instance.undeliveredCount {
+			if instance.state == Ready && instance.isResume && instance.isUnused() {
 				instance.isPreempted = true
 				g.stopInstance(instance)
 			}
