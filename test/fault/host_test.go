@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -54,7 +55,7 @@ func TestHomeGoesSilent(t *testing.T) {
 
 			records := cluster.RequirePromises()
 			requireLiveStreams(t, records, outage)
-			for _, record := range selectPeriod(records, outage.Start, outage.End) {
+			for _, record := range selectResultsInPeriod(records, outage.Start, outage.End) {
 				requests, hasThisHome := requestsByService[record.Service]
 				if hasThisHome && slices.ContainsFunc(workingRouters, func(router *testbed.Machine) bool { return router.Address == record.Router }) {
 					requestsByService[record.Service] = append(requests, record)
@@ -65,6 +66,13 @@ func TestHomeGoesSilent(t *testing.T) {
 			}
 		})
 	}
+}
+
+// selectResultsInPeriod is selectPeriod, but includes a stream that outlasts end if its response head does not.
+func selectResultsInPeriod(records []*history.Record, start, end time.Time) []*history.Record {
+	return selectRecords(records, func(r *history.Record) bool {
+		return r.StartTime >= start.UnixNano() && cmp.Or(r.FirstByteTime, r.EndTime) <= end.UnixNano()
+	})
 }
 
 // requireFailover requires that an app answered one of requests, and logs how soon.
@@ -126,7 +134,7 @@ func TestCapOneAcrossRolloutsAndFailover(t *testing.T) {
 			records, fault := failHomeOfCapOne(t, cluster, inject, "dead")
 			cluster.RequirePromises()
 			require.NotEmpty(t, selectRecords(records, isAcknowledgedDeploy))
-			requireFailover(t, "exclusive-0", selectPeriod(records, fault.Start, fault.End), fault.Start)
+			requireFailover(t, "exclusive-0", selectResultsInPeriod(records, fault.Start, fault.End), fault.Start)
 		})
 	}
 }
