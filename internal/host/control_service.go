@@ -131,15 +131,18 @@ func (s *controlService) ApplyRecord(ctx context.Context, request *connect.Reque
 }
 
 func (s *controlService) ListLeases(_ context.Context, request *connect.Request[hostv1.ListLeasesRequest]) (*connect.Response[hostv1.ListLeasesResponse], error) {
-	response := s.shell.ListLeases(request.Msg.ServiceKey, cmp.Or(int(request.Msg.Limit), defaultLeaseLimit))
+	serviceKey := request.Msg.ServiceKey
+	response := s.shell.ListLeases(serviceKey, cmp.Or(int(request.Msg.Limit), defaultLeaseLimit))
 	if len(response.Leases) > 0 {
-		heads := s.forwarder.ListHeads(request.Msg.ServiceKey)
+		heads := s.forwarder.ListHeads(serviceKey)
+		// A lease without a head has ended meanwhile, or has leaked. Only the gate can tell which.
+		openIDs := s.shell.CollectLeaseIDs(serviceKey)
 		response.Leases = slices.DeleteFunc(response.Leases, func(lease *hostv1.Lease) (hasEnded bool) {
-			head, isOpen := heads[lease.Id]
-			if lease.Head = head.String(); !isOpen {
+			head, hasHead := heads[lease.Id]
+			if lease.Head, hasEnded = head.String(), !hasHead && !openIDs[lease.Id]; hasEnded {
 				response.TotalCount--
 			}
-			return !isOpen
+			return hasEnded
 		})
 	}
 	return connect.NewResponse(response), nil

@@ -51,6 +51,17 @@ func (s *Shell) ListLeases(serviceKey string, limit int) *hostv1.ListLeasesRespo
 	return response
 }
 
+// CollectLeaseIDs returns the set of the IDs of a service's leases.
+func (s *Shell) CollectLeaseIDs(serviceKey string) map[uint64]bool {
+	var leases []gate.LeaseInfo
+	s.CallCore(func(core *core.Core, _ time.Duration) { leases = core.ListLeases(serviceKey) })
+	ids := make(map[uint64]bool, len(leases))
+	for _, info := range leases {
+		ids[uint64(info.Lease)] = true
+	}
+	return ids
+}
+
 // ListInstances returns the instances of the given services, or all if serviceKeys is empty.
 func (s *Shell) ListInstances(serviceKeys []string) *hostv1.ListInstancesResponse {
 	response := &hostv1.ListInstancesResponse{FailingRevisions: s.failing.listRevisions(serviceKeys)}
