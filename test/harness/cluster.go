@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
@@ -92,12 +93,19 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 	return cluster
 }
 
-// PrintLogs logs the end of each *.log file in directory.
+const maxEarlierLineCount = 40
+
+// failureLinePattern matches warnings, errors, unrequested exits of instances, and sessions that ended with requests.
+var failureLinePattern = regexp.MustCompile(`(?m)^.*(level=WARN|level=ERROR|is_stopping=false|open_requests=[1-9]).*\n`)
+
+// PrintLogs logs the end of each *.log file in directory, after the first earlier lines that report a failure.
 func PrintLogs(t testing.TB, directory string) {
 	paths, _ := filepath.Glob(filepath.Join(directory, "*.log"))
 	for _, path := range paths {
 		data, _ := os.ReadFile(path)
-		t.Logf("--- %s ---\n%s", filepath.Base(path), data[max(0, len(data)-logExcerptBytes):])
+		excerptStart := bytes.LastIndexByte(data[:max(0, len(data)-logExcerptBytes)], '\n') + 1
+		earlierLines := failureLinePattern.FindAll(data[:excerptStart], maxEarlierLineCount)
+		t.Logf("--- %s ---\n%s%s", filepath.Base(path), bytes.Join(earlierLines, nil), data[excerptStart:])
 	}
 }
 
