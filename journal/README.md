@@ -252,6 +252,7 @@ A name such as "the `clients` tester" is the role of a model that tested one par
 - 474 [A slow restore must not cost an answer](474-slow-restores.md)
 - 475 [Failovers between starved hosts](475-failover-between-starved-hosts.md)
 - 476 [A review of changed tests](476-review-of-changed-tests.md)
+- 1703 [The default start mode in the fault suite](1703-default-mode-in-the-fault-suite.md)
 
 ## Benchmarks and past runs
 
@@ -396,6 +397,7 @@ A name such as "the `clients` tester" is the role of a model that tested one par
 
 ## Bugs: builds and suspension
 
+- 1704 [An unused instance prevented a suspension](1704-unused-instance-stopped-last.md)
 - 620 [A deploy killed instances that had the real network](620-a-deploy-killed-connected-instances.md)
 - 621 [A deploy's probe reached the real database](621-a-probe-reached-the-database.md)
 - 622 [Snapshots made under the old rules stayed in use](622-snapshots-of-the-last-release.md)
