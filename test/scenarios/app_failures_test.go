@@ -94,25 +94,29 @@ func TestDeathAfterOneChunkIsAReadErrorInEveryFraming(t *testing.T) {
 
 func TestRequestDroppedOnAReusedConnectionRunsOnce(t *testing.T) {
 	cluster := startSingleHostCluster(t, "--host-arg=--event-loops=1") // Each loop has its own connections to an app.
-	cluster.DeployTestApp(t, "web", "--idle-timeout=10m", "--max-concurrency=1")
+	serviceCount := 0
 	countConnections := func() float64 { return cluster.SumMetric(t, pki.RoleHost, "cirrus_host_app_connections_opened_total") }
 	runForEachProtocol(t, cluster, func(t *testing.T, client *http.Client) {
 		client.Transport.(*http.Transport).DisableKeepAlives = false // Only one client connection can reuse an app connection.
 		defer client.CloseIdleConnections()
 		reuseCount := 0
 		harness.WaitUntil(t, "the app has dropped five reused connections", func() bool {
-			initialRequestCount := cluster.GetAppInfo(t, "web").RequestCount
-			// The previous drop has closed this client's app connection, so one new connection carries both requests.
+			// A drop ends the reuse of an app's connections, so each one needs a new app.
+			serviceCount++
+			service := fmt.Sprint("web", serviceCount)
+			cluster.DeployTestApp(t, service, "--idle-timeout=10m", "--max-concurrency=1", "--start-mode=boot", "--env=SERVICE="+service)
+			initialRequestCount := cluster.GetAppInfo(t, service).RequestCount
+			// One new connection carries both requests.
 			initialConnectionCount := countConnections()
-			_, err := harness.Fetch(client, harness.FormatURL("web", "/"))
+			_, err := harness.Fetch(client, harness.FormatURL(service, "/"))
 			require.NoError(t, err)
-			response, err := harness.Fetch(client, harness.FormatURL("web", "/drop"))
+			response, err := harness.Fetch(client, harness.FormatURL(service, "/drop"))
 			require.NoError(t, err)
 			requirePlatformError(t, response, http.StatusBadGateway, "unknown", "instance_failed")
 			if countConnections()-initialConnectionCount <= 1 {
 				reuseCount++
 			}
-			require.Equal(t, initialRequestCount+3, cluster.GetAppInfo(t, "web").RequestCount)
+			require.Equal(t, initialRequestCount+3, cluster.GetAppInfo(t, service).RequestCount)
 			return reuseCount == 5
 		})
 	})
