@@ -14,7 +14,13 @@ func TestSnapshotOfASpreadDoesNotWaitForItsArtifact(t *testing.T) {
 	acquireAndRelease(t, cluster.addHost("a", &fakedriver.Driver{}))
 	holder := cluster.addHost("holder", holderDriver)
 	cluster.areControllersDown.Store(true)
+	cluster.baseDirectories.Clear()
 	holder.PrefetchForSpread("web")
+	// The background download must have begun, or it could outlive the test's directories.
+	require.Eventually(t, func() bool {
+		_, hasBegun := cluster.baseDirectories.Load(formatArtifactKey("web", testRequest.ArtifactDigest))
+		return hasBegun
+	}, time.Minute, time.Millisecond)
 	require.Eventually(t, func() bool { return holder.verifySnapshot(testRequest.SnapshotKey) == nil }, time.Minute, time.Millisecond)
 
 	cluster.areControllersDown.Store(false)
