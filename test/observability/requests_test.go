@@ -3,10 +3,14 @@ package observability
 import (
 	"bufio"
 	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -133,4 +137,42 @@ func TestLeasesNameTheirRequests(t *testing.T) {
 	cancelQueued()
 	require.EqualValues(t, 1, waitForRequestCount(t, cluster, 2, "web").Total.CanceledCount)
 	require.Regexp(t, `GET /queued - .* client_closed`, cluster.RunCommand(t, "logs", "web", "--requests"))
+}
+
+func TestEncodedSecretInAPathIsNeitherShownNorStored(t *testing.T) {
+	t.Parallel()
+	const secretStart, secret = "q7Zk", "q7Zk+Vt3/9xLm P2aRw8sYb=="
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	cluster.DeployTestApp(t, "web", "--secret=HOOK="+secret, "--max-concurrency=1", "--idle-timeout=1h")
+	require.Equal(t, http.StatusNotFound, cluster.Get(t, "web", "/delivered/"+url.PathEscape(secret)).Status)
+
+	// The host lists a request from its head on, and the app is paused so that it stays open.
+	pids := cluster.ListInstanceProcesses("web")
+	signalApp := func(signal syscall.Signal) {
+		for _, pid := range pids {
+			require.NoError(t, syscall.Kill(pid, signal))
+		}
+	}
+	signalApp(syscall.SIGSTOP)
+	cancel := startRequest(t, cluster, "web", "/open/"+url.QueryEscape(secret))
+	var leases string
+	harness.WaitUntil(t, "the request is listed", func() bool {
+		leases = cluster.RunCommand(t, "leases", "web")
+		return strings.Contains(leases, "/open/")
+	})
+	require.Equal(t, http.StatusTooManyRequests, cluster.Get(t, "web", "/refused/"+url.QueryEscape(secret)).Status)
+	signalApp(syscall.SIGCONT)
+	defer cancel()
+	require.Contains(t, leases, "/open/[redacted]\n")
+
+	waitForRequestCount(t, cluster, 3, "web")
+	require.Len(t, findMatches(`GET /\w+/\[redacted\] `, cluster.RunCommand(t, "logs", "web", "--requests")), 3)
+	restartHost(t, cluster)
+	paths, err := filepath.Glob(filepath.Join(cluster.GetNode("host-0").DataDir, "requests", "v1", "*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	stored, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	require.Contains(t, string(stored), "/delivered/[redacted]")
+	require.NotContains(t, string(stored), secretStart)
 }

@@ -189,7 +189,7 @@ func (s *Server) ListLeases(ctx context.Context, request *cirrusv1.ListLeasesReq
 	for host, hostResponse := range hostResponses {
 		response.TotalCount += int32(hostResponse.Msg.TotalCount)
 		for _, lease := range hostResponse.Msg.Leases {
-			requestID, method, path, client := requestlog.Head(lease.Head).Split()
+			requestID, method, path, client := requestlog.Head(lease.Head).Redact(secrets).Split()
 			response.Leases = append(response.Leases, &cirrusv1.Lease{
 				Id:        strconv.FormatUint(lease.Id, 10),
 				Revision:  metricsview.FormatRevision(lease.Revision),
@@ -200,7 +200,7 @@ func (s *Server) ListLeases(ctx context.Context, request *cirrusv1.ListLeasesReq
 				Deadline:  lease.Deadline,
 				RequestId: requestID,
 				Method:    method,
-				Path:      redactPath(path, secrets),
+				Path:      path,
 				Client:    client,
 			})
 		}

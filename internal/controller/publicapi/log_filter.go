@@ -74,22 +74,12 @@ func describeRequest(text string, secrets *redact.Matcher) *cirrusv1.LoggedReque
 	if err != nil {
 		return nil
 	}
-	id, method, path, _ := line.Head.Split()
+	id, method, path, _ := line.Head.Redact(secrets).Split()
 	return &cirrusv1.LoggedRequest{
-		Id: id, StartTime: timestamppb.New(line.StartTime), Method: method, Path: redactPath(path, secrets),
+		Id: id, StartTime: timestamppb.New(line.StartTime), Method: method, Path: path,
 		Status: int32(line.Status), Outcome: line.Outcome,
 		Duration: durationpb.New(line.Duration), Queue: durationpb.New(line.Queue), Wake: durationpb.New(line.Wake),
 	}
-}
-
-// redactPath also removes the start of a secret at which the path was truncated. Webhook URLs often hold a secret.
-func redactPath(path string, secrets *redact.Matcher) string {
-	if start, isTruncated := strings.CutSuffix(path, requestlog.TruncationMark); isTruncated {
-		path = string(secrets.NewStream().RedactChunk([]byte(start))) + requestlog.TruncationMark
-	} else {
-		path = secrets.Redact(path)
-	}
-	return strings.ToValidUTF8(path, "\uFFFD")
 }
 
 // formatRequest returns "ID METHOD PATH STATUS DURATION queue=QUEUE wake=WAKE", and the outcome unless it is complete.

@@ -60,6 +60,7 @@ type Endpoint struct {
 
 	instance    Instance
 	source      telemetry.Source
+	secrets     *telemetry.Secrets
 	config      EndpointConfig
 	privatePath *privatepath.Matcher // nil unless HidePath has set it
 

@@ -21,8 +21,11 @@ type requestRecord struct {
 	status      int
 }
 
-// SetSource names the service and the revision under which requests are recorded. It precedes the first lease.
-func (e *Endpoint) SetSource(source telemetry.Source) { e.source = source }
+// SetSource names the service and the revision under which requests are recorded, and the secrets that their
+// paths must not keep. It precedes the first lease.
+func (e *Endpoint) SetSource(source telemetry.Source, secrets *telemetry.Secrets) {
+	e.source, e.secrets = source, secrets
+}
 
 func (e *exchange) recordDelivery() {
 	e.record.queueTime = max(0, e.router.loop.Now()-e.record.arrivalTime-e.leased.WakeDuration)
@@ -47,7 +50,7 @@ func (e *exchange) recordEnd() {
 	if e.upload != nil { // The response was complete.
 		record.outcome = ""
 	}
-	recorder.LogRequest(e.endpoint.source, e.leased.Instance, &requestlog.Line{
+	recorder.LogRequest(e.endpoint.source, e.leased.Instance, e.endpoint.secrets, &requestlog.Line{
 		Head: record.head, Status: record.status, Outcome: cmp.Or(record.outcome, requestlog.OutcomeComplete),
 		Duration: reactor.ReadClock() - record.arrivalTime, Queue: record.queueTime, Wake: e.leased.WakeDuration,
 	})

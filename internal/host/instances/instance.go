@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/host/logs"
 	"cirrus.example/cirrus/internal/host/provision"
 	"cirrus.example/cirrus/internal/host/suspension"
+	"cirrus.example/cirrus/internal/host/telemetry"
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/model/naming"
 )
@@ -38,6 +39,7 @@ type instance struct {
 	files           provision.Files
 	suspension      *suspension.Instance
 	output          *logs.Writer
+	secrets         *telemetry.Secrets
 	shutdownTimeout time.Duration
 
 	// Guarded by Shell.mutex.
@@ -92,7 +94,7 @@ func (s *Shell) runInstance(ctx context.Context, i *instance) {
 	s.metrics.restores.WithLabelValues(resultReady).Inc()
 	s.metrics.restoreDuration.Observe(restoreDuration.Seconds())
 	s.config.Usage.AddWake(i.serviceIdentity, restoreDuration)
-	defer s.config.Telemetry.TrackInstance(i.getSource())()
+	defer s.config.Telemetry.TrackInstance(i.getSource(), i.secrets)()
 
 	s.monitorHealth(ctx, i)
 	hasExited := s.endProcess(i, i.shutdownTimeout)

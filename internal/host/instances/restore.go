@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/host/forwarder"
 	"cirrus.example/cirrus/internal/host/logs"
 	"cirrus.example/cirrus/internal/host/provision"
+	"cirrus.example/cirrus/internal/host/telemetry"
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/model/naming"
 	"cirrus.example/cirrus/internal/util/background"
@@ -44,7 +45,9 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 		s.core.ReportBoot(i.id, cmp.Or(settings.BootTimeout, start.BootTimeout))
 		s.unlockCore(now)
 	}
-	i.output = s.config.Logs.NewWriter(i.serviceIdentity, i.revision, i.name, logs.NewRedactor(i.files.Snapshot.Snapshot.ListSecrets()))
+	secretValues := i.files.Snapshot.Snapshot.ListSecrets()
+	i.secrets = telemetry.NewSecrets(secretValues)
+	i.output = s.config.Logs.NewWriter(i.serviceIdentity, i.revision, i.name, logs.NewRedactor(secretValues))
 	project, _ := naming.SplitKey(i.serviceKey)
 	i.suspension = s.config.Suspensions.Track(i.describeIdentity(), settings.SuspendMode)
 	reportResume := func() {
@@ -89,7 +92,7 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 		return s.recordSnapshotResult(i, err)
 	}
 	i.endpoint = forwarder.NewEndpoint(i.process, s.buildEndpointConfig(i, settings))
-	i.endpoint.SetSource(i.getSource())
+	i.endpoint.SetSource(i.getSource(), i.secrets)
 	i.endpoint.HidePath(settings.AfterRestorePath)
 	if err = s.recordSnapshotResult(i, s.completeRestore(ctx, i)); err != nil {
 		// Only the driver knows whether the app has started. If so, it gets its SIGTERM: it may be a resumed instance.

@@ -39,7 +39,7 @@ func BenchmarkRequest(b *testing.B) {
 						requestCount++
 						source, latency := sources[requestCount%len(sources)], time.Duration(500+requestCount*997%30_011)*time.Microsecond
 						store.CountResponse(source, 200, latency)
-						store.LogRequest(source, "host-1-abcdef-1", &requestlog.Line{
+						store.LogRequest(source, "host-1-abcdef-1", nil, &requestlog.Line{
 							Head: requestlog.ParseHead(head), Status: 200, Outcome: requestlog.OutcomeComplete, Duration: latency,
 						})
 					}

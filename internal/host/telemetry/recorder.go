@@ -67,6 +67,7 @@ func (b *lineBudget) takeLine() (isLogged bool) {
 type instanceGroup struct {
 	count        uint32
 	meteredUntil time.Time
+	secrets      *Secrets
 }
 
 // Recorder counts events in memory. Its methods never wait for I/O, and are safe for concurrent use.
@@ -112,6 +113,7 @@ func (r *Recorder) drainQueueLocked() {
 		}
 		if budget.takeLine() {
 			event.line.StartTime = event.endTime.Add(-event.line.Duration)
+			event.line.Head = event.secrets.redactHead(event.line.Head)
 			r.appendLineLocked(target, event.source, event.instance, event.line.Encode(), event.endTime)
 		}
 	}
@@ -155,15 +157,29 @@ func (r *Recorder) CountFailedStart(source Source) {
 }
 
 // TrackInstance counts an instance as running until end is called, once.
-func (r *Recorder) TrackInstance(source Source) (end func()) {
-	r.changeInstanceCount(source, 1)
-	return func() { r.changeInstanceCount(source, -1) }
-}
-
-func (r *Recorder) changeInstanceCount(source Source, delta int) {
+// Meanwhile, secrets apply to the lines that routers report.
+func (r *Recorder) TrackInstance(source Source, secrets *Secrets) (end func()) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.meterInstancesLocked(source, delta, time.Now())
+	r.meterInstancesLocked(source, 1, time.Now())
+	group := r.instances[source]
+	group.secrets = cmp.Or(group.secrets, secrets)
+	r.instances[source] = group
+	return func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.meterInstancesLocked(source, -1, time.Now())
+	}
+}
+
+// listSecretsLocked returns the secrets of the running revisions of service.
+func (r *Recorder) listSecretsLocked(service naming.ServiceIdentity) (knownSecrets []*Secrets) {
+	for source, group := range r.instances {
+		if source.Service == service && group.secrets != nil {
+			knownSecrets = append(knownSecrets, group.secrets)
+		}
+	}
+	return knownSecrets
 }
 
 // meterInstancesLocked adds the instance time up to now, and then changes the number of instances by delta.
@@ -178,14 +194,14 @@ func (r *Recorder) meterInstancesLocked(source Source, delta int, now time.Time)
 	if newCount == 0 {
 		delete(r.instances, source)
 	} else {
-		r.instances[source] = instanceGroup{newCount, now}
+		r.instances[source] = instanceGroup{newCount, now, group.secrets}
 	}
 }
 
 // LogRequest adds a request that has just ended to the request log, unless the service is over maxLinesPerFlush.
 // It ignores line.StartTime.
-func (r *Recorder) LogRequest(source Source, instance string, line *requestlog.Line) {
-	r.queue.addEnd(source, instance, line)
+func (r *Recorder) LogRequest(source Source, instance string, secrets *Secrets, line *requestlog.Line) {
+	r.queue.addEnd(source, instance, secrets, line)
 }
 
 // appendLineLocked gives the entries increasing times, by which followers and the replay find their position.
@@ -206,10 +222,11 @@ func (r *Recorder) AddRefusals(service naming.ServiceIdentity, report *telemetry
 	target := ensureActivity(r.activities, service)
 	target.addRows(report.Rows, report.LastGapUnixSeconds)
 	target.failures.omittedCount += report.OmittedLineCount
+	knownSecrets := r.listSecretsLocked(service)
 	for _, line := range report.Lines {
 		if target.failures.takeLine() {
-			source := Source{service, naming.Revision(line.Revision)}
-			r.appendLineLocked(target, source, cmp.Or(line.InstanceId, noInstance), line.Text, time.Now())
+			source, text := Source{service, naming.Revision(line.Revision)}, redactEncodedLine(line.Text, knownSecrets)
+			r.appendLineLocked(target, source, cmp.Or(line.InstanceId, noInstance), text, time.Now())
 		}
 	}
 }

@@ -22,6 +22,7 @@ type responseEvent struct {
 type endEvent struct {
 	source   Source
 	instance string
+	secrets  *Secrets
 	line     requestlog.Line
 	endTime  time.Time
 }
@@ -54,11 +55,11 @@ func (q *requestQueue) addResponse(event responseEvent) {
 	q.scheduleDrainLocked(len(q.events.responses))
 }
 
-func (q *requestQueue) addEnd(source Source, instance string, line *requestlog.Line) {
+func (q *requestQueue) addEnd(source Source, instance string, secrets *Secrets, line *requestlog.Line) {
 	endTime := time.Now()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.events.ends = append(q.events.ends, endEvent{source, instance, *line, endTime})
+	q.events.ends = append(q.events.ends, endEvent{source, instance, secrets, *line, endTime})
 	q.scheduleDrainLocked(len(q.events.ends))
 }
 

@@ -68,10 +68,10 @@ func TestRunStoresWithinTheFlushIntervalAndKeepsNothingOfADormantService(t *test
 		directory := t.TempDir()
 		store := Open(directory)
 		go store.Run(t.Context())
-		endFirst, endSecond := store.TrackInstance(webSource), store.TrackInstance(webSource)
+		endFirst, endSecond := store.TrackInstance(webSource, nil), store.TrackInstance(webSource, nil)
 		store.CountWake(webSource, metrics.WakeBoot, time.Second)
 		store.CountResponse(webSource, 200, time.Millisecond)
-		store.LogRequest(webSource, "instance", &requestlog.Line{Status: 200, Outcome: requestlog.OutcomeComplete})
+		store.LogRequest(webSource, "instance", nil, &requestlog.Line{Status: 200, Outcome: requestlog.OutcomeComplete})
 		time.Sleep(time.Second)
 		endFirst()
 		synctest.Wait()
@@ -108,7 +108,7 @@ func TestQueueIsBoundedAndReachesFollowersWithoutAFlush(t *testing.T) {
 		require.NoError(t, err)
 		defer follower.Close()
 		startTime := time.Now()
-		store.LogRequest(webSource, "instance", &requestlog.Line{})
+		store.LogRequest(webSource, "instance", nil, &requestlog.Line{})
 		_, err = follower.WaitForEntries(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, drainDelay, time.Since(startTime))
@@ -227,7 +227,7 @@ func TestCrashDuringACheckpointRepeatsNothing(t *testing.T) {
 			for round := range roundCount { // The lines exceed one buffer, so some are written early.
 				for range roundLength {
 					store.CountResponse(webSource, 200, time.Millisecond)
-					store.LogRequest(webSource, "instance", &requestlog.Line{Head: requestlog.Head("id GET /" + strings.Repeat("a", 120))})
+					store.LogRequest(webSource, "instance", nil, &requestlog.Line{Head: requestlog.Head("id GET /" + strings.Repeat("a", 120))})
 				}
 				if store.Flush(); round == 0 {
 					store.writeCheckpoint()
@@ -275,7 +275,7 @@ func TestDeletedAndExpiredServicesHaveNoFiles(t *testing.T) {
 	recordRequests := func(services ...naming.ServiceIdentity) {
 		for _, service := range services {
 			store.CountResponse(Source{service, 1}, 200, time.Millisecond)
-			store.LogRequest(Source{service, 1}, "instance", &requestlog.Line{})
+			store.LogRequest(Source{service, 1}, "instance", nil, &requestlog.Line{})
 		}
 		flushAndCheckpoint(store)
 	}

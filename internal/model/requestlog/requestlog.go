@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"cirrus.example/cirrus/internal/util/redact"
 )
 
 // The outcomes that are no value of Cirrus-Error.
@@ -22,8 +24,8 @@ const (
 	maxClientLength = 128
 )
 
-// TruncationMark ends a value that was over its limit.
-const TruncationMark = "…"
+// truncationMark ends a value that was over its limit.
+const truncationMark = "…"
 
 // Head is "ID METHOD PATH CLIENT". It is one string, so that a request costs one allocation, and need not be valid UTF-8.
 type Head string
@@ -67,7 +69,7 @@ func findClient(text []byte) []byte {
 
 func appendTruncated(output, value []byte, maxLength int) []byte {
 	if len(value) > maxLength {
-		return append(append(output, value[:maxLength]...), TruncationMark...)
+		return append(append(output, value[:maxLength]...), truncationMark...)
 	}
 	return append(output, value...)
 }
@@ -81,6 +83,17 @@ func (h Head) Split() (id, method, path, client string) {
 	method, rest, _ = strings.Cut(rest, " ")
 	path, client, _ = strings.Cut(rest, " ")
 	return id, method, path, client
+}
+
+// Redact returns h without the secrets in its path. Webhook URLs often hold one.
+func (h Head) Redact(secrets *redact.Matcher) Head {
+	id, method, path, client := h.Split()
+	start, isTruncated := strings.CutSuffix(path, truncationMark)
+	redacted := secrets.RedactPath(start, isTruncated)
+	if redacted == start {
+		return h
+	}
+	return Head(id + " " + method + " " + redacted + path[len(start):] + " " + client)
 }
 
 // Line is a request that has ended. The log entry around it has the revision and the instance.
