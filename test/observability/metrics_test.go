@@ -215,11 +215,17 @@ func TestHistorySurvivesACrashAndAMoveOfTheHome(t *testing.T) {
 	})
 	sendRequests(5)
 	waitForCompleteHistory(15)
+	waitUntilStored(t, cluster, "web", 15)
 
 	cluster.SignalNode(home.Name, syscall.SIGSTOP)
 	defer cluster.SignalNode(home.Name, syscall.SIGCONT)
 	_, warnings := runWithWarnings(t, cluster, "metrics", "web")
 	require.Contains(t, warnings, "did not answer: "+home.Name)
+
+	cluster.RunCommand(t, "node", "remove", home.Name)
+	_, scrape := scrapeProject(t, cluster, cluster.ReadClusterFile().Token, "")
+	require.Equal(t, 5, sumSeries(t, scrape, "cirrus_service_responses_total", "web"))
+	require.Contains(t, scrape, "cirrus_scrape_unreachable_hosts 1\n")
 }
 
 func TestRefusalsAreCountedAfterAnOutageOfEveryHost(t *testing.T) {

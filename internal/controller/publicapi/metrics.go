@@ -98,18 +98,38 @@ func (s *Server) listPastHosts(serviceKey string, startTime time.Time, maxAge ti
 	return slices.Compact(hosts)
 }
 
+// groupServicesByHost returns, for each host that may have totals of a project's services, the identities of those.
+// It includes former and dead hosts, since counts stay where they were recorded.
+func (s *Server) groupServicesByHost(project string) map[string][]string {
+	identitiesByHost, totalsStartTime := map[string][]string{}, time.Now().Add(-retention.Totals)
+	var identities []string
+	earliestStartTime := time.Now()
+	for _, key := range s.Catalog.Search(catalog.Query{Project: project, PageSize: math.MaxInt32 / 2}).Keys {
+		record := s.Store.Services.Get(key)
+		if !catalog.IsLive(record) {
+			continue
+		}
+		identity := string(store.GetServiceIdentity(record))
+		startTime := slices.MaxFunc([]time.Time{totalsStartTime, getCreateTime(record, record.FirstRevision).AsTime()}, time.Time.Compare)
+		for _, host := range store.ListHostsSince(s.Store.FindShard(key), startTime) {
+			identitiesByHost[host] = append(identitiesByHost[host], identity)
+		}
+		if identities = append(identities, identity); startTime.Before(earliestStartTime) {
+			earliestStartTime = startTime
+		}
+	}
+	for _, host := range s.Store.ListHostsBeforeRestore(earliestStartTime) {
+		identitiesByHost[host] = identities
+	}
+	return identitiesByHost
+}
+
 // serveScrape answers GET /v1/metrics with the totals of a project's services, in Prometheus's formats.
 func (s *Server) serveScrape(w http.ResponseWriter, r *http.Request) {
 	project, err := s.AuthorizeProject(r.Context(), r.URL.Query().Get("project"), access.ScopeRead)
-	identitiesByHost := map[string][]string{}
+	var identitiesByHost map[string][]string
 	if err == nil {
-		for _, key := range s.Catalog.Search(catalog.Query{Project: project, PageSize: math.MaxInt32 / 2}).Keys {
-			if record := s.Store.Services.Get(key); catalog.IsLive(record) {
-				for _, host := range s.listServiceHosts(key) {
-					identitiesByHost[host] = append(identitiesByHost[host], string(store.GetServiceIdentity(record)))
-				}
-			}
-		}
+		identitiesByHost = s.groupServicesByHost(project)
 		err = s.Reauthenticate(r.Context()) // The names are those of another project if this one has been deleted since.
 	}
 	if err != nil {

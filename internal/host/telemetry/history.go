@@ -23,8 +23,7 @@ const (
 	minCompactionBytes = 64 << 10
 	// retentionSlack keeps the rows of a query whose start was rounded down.
 	retentionSlack = 2 * time.Hour
-	// The totals have the maxTotalsRevisionCount latest revisions with activity within totalsRetention.
-	totalsRetention        = 24 * time.Hour
+	// The totals have the maxTotalsRevisionCount latest revisions with activity within retention.Totals.
 	maxTotalsRevisionCount = 16
 )
 
@@ -74,7 +73,7 @@ func (h history) appendUpdate(service naming.ServiceIdentity, update *telemetryv
 // addToTotals returns totals with rows added, and without expired revisions. It modifies totals.
 func addToTotals(totals, rows []*telemetryv1.Row, now time.Time) []*telemetryv1.Row {
 	totals = slices.DeleteFunc(totals, func(total *telemetryv1.Row) bool {
-		return total.StartUnixSeconds < now.Add(-totalsRetention).Unix()
+		return total.StartUnixSeconds < now.Add(-retention.Totals).Unix()
 	})
 	for _, row := range rows {
 		index := slices.IndexFunc(totals, func(total *telemetryv1.Row) bool { return total.Revision == row.Revision })
@@ -143,14 +142,14 @@ func (h history) readFile(service naming.ServiceIdentity) (*telemetryv1.StoredRe
 	return decodeFile(data, info.ModTime().Unix()), err
 }
 
-// readTotals reads only the end of the file, and nothing of a service that has been dormant for totalsRetention.
+// readTotals reads only the end of the file, and nothing of a service that has been dormant for retention.Totals.
 func (h history) readTotals(service naming.ServiceIdentity, now time.Time) ([]*telemetryv1.Row, error) {
 	file, info, err := h.openFile(service)
 	if file == nil {
 		return nil, err
 	}
 	defer file.Close()
-	if now.Sub(info.ModTime()) > totalsRetention {
+	if now.Sub(info.ModTime()) > retention.Totals {
 		return nil, nil
 	}
 	record, _, err := readLastRecord(file, info.Size())

@@ -14,3 +14,6 @@ const (
 	MinuteMetrics = 24 * time.Hour
 	Metrics       = 30 * 24 * time.Hour
 )
+
+// Totals is how long after its last activity on a host a revision has series in a project's scrape.
+const Totals = 24 * time.Hour
