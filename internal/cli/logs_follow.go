@@ -12,6 +12,7 @@ import (
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/model/logtail"
 )
 
 // maxLogTailLength is the API's maximum of GetLogsRequest.tail.
@@ -52,7 +53,7 @@ func followLogs(ctx context.Context, call *invocation, request *cirrusv1.GetLogs
 		if request.Tail == 0 { // The API reads 0 as its default.
 			isRepeated = cursor.skipTail(batches.Msg(), tailTime)
 		} else {
-			cursor.unusedTailLength = max(0, cursor.tailLength-len(entries))
+			cursor.unusedTailLength = max(0, cursor.tailLength-logtail.CountLines(entries, (*cirrusv1.LogEntry).GetIsNotice))
 			for _, host := range batches.Msg().GetUnreachableHosts() {
 				cursor.missedTailTimes[host] = tailTime
 			}
@@ -99,8 +100,10 @@ func (c *logCursor) trimMissedTail(batch *cirrusv1.GetLogsResponse) {
 			if addedCounts[host] == c.tailLength || (!isRecent && c.unusedTailLength == 0) {
 				continue
 			}
-			addedCounts[host]++
-			c.unusedTailLength = max(0, c.unusedTailLength-1)
+			if !entry.GetIsNotice() {
+				addedCounts[host]++
+				c.unusedTailLength = max(0, c.unusedTailLength-1)
+			}
 		}
 		entries = append(entries, entry)
 	}

@@ -20,6 +20,7 @@ import (
 	"cirrus.example/cirrus/internal/host/logs"
 	"cirrus.example/cirrus/internal/host/provision"
 	"cirrus.example/cirrus/internal/host/snapshots"
+	"cirrus.example/cirrus/internal/model/logtail"
 	"cirrus.example/cirrus/internal/model/naming"
 )
 
@@ -172,7 +173,7 @@ func sendLog(ctx context.Context, readLog func(naming.ServiceIdentity) ([]logs.E
 		entries = slices.DeleteFunc(entries, func(entry logs.Entry) bool { return !entry.Time.After(since.AsTime()) })
 	}
 	if count := int(request.Msg.TailLineCount); count > 0 {
-		entries = entries[max(0, len(entries)-count):]
+		entries = logtail.Select(entries, count, logs.Entry.IsNotice)
 	}
 	for {
 		response := &hostv1.ReadLogsResponse{}

@@ -85,8 +85,9 @@ func TestRequestLogSaysWhatItOmits(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
 	cluster.DeployTestApp(t, "web")
+	cluster.Get(t, "web", "/rare")
 	const clientCount, roundLength = 8, 100
-	client, requestCount, log := cluster.NewHTTPClient(), 0, ""
+	client, requestCount, log := cluster.NewHTTPClient(), 1, ""
 	harness.WaitUntil(t, "the log samples", func() bool {
 		var clients sync.WaitGroup
 		for range clientCount {
@@ -114,6 +115,7 @@ func TestRequestLogSaysWhatItOmits(t *testing.T) {
 		accountedCount += omittedCount
 	}
 	require.Equal(t, requestCount, accountedCount)
+	require.Regexp(t, `^.* GET /rare .*\n.* sampling: `, cluster.RunCommand(t, "logs", "web", "--requests", "--contains=/rare", "--tail=1"))
 }
 
 func TestLeasesNameTheirRequests(t *testing.T) {

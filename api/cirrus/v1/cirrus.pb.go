@@ -2571,8 +2571,10 @@ type LogEntry struct {
 	Host     string                 `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
 	// One line, without its terminator.
 	Text string `protobuf:"bytes,5,opt,name=text,proto3" json:"text,omitempty"`
-	// Set in the request log, except in the platform's notices. text then has the same values.
-	Request       *LoggedRequest `protobuf:"bytes,6,opt,name=request,proto3" json:"request,omitempty"`
+	// Set in the request log, except in notices. text then has the same values.
+	Request *LoggedRequest `protobuf:"bytes,6,opt,name=request,proto3" json:"request,omitempty"`
+	// The entry reports dropped or omitted lines.
+	IsNotice      bool `protobuf:"varint,7,opt,name=is_notice,json=isNotice,proto3" json:"is_notice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2647,6 +2649,13 @@ func (x *LogEntry) GetRequest() *LoggedRequest {
 		return x.Request
 	}
 	return nil
+}
+
+func (x *LogEntry) GetIsNotice() bool {
+	if x != nil {
+		return x.IsNotice
+	}
+	return false
 }
 
 // LoggedRequest is a request that has ended.
@@ -2771,7 +2780,7 @@ type GetLogsRequest struct {
 	Tail int32 `protobuf:"varint,3,opt,name=tail,proto3" json:"tail,omitempty"`
 	// Selects the request log in place of the app's output.
 	Requests bool `protobuf:"varint,4,opt,name=requests,proto3" json:"requests,omitempty"`
-	// The filters apply before tail. Notices of omitted lines pass revision and contains.
+	// The filters apply before tail. Notices pass revision and contains, and do not count toward tail.
 	Since    *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=since,proto3" json:"since,omitempty"`
 	Revision string                 `protobuf:"bytes,6,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Case-insensitive substring of the text.
@@ -3662,14 +3671,15 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\x06leases\x18\x01 \x03(\v2\x10.cirrus.v1.LeaseR\x06leases\x12+\n" +
 	"\x11unreachable_hosts\x18\x02 \x03(\tR\x10unreachableHosts\x12\x1f\n" +
 	"\vtotal_count\x18\x03 \x01(\x05R\n" +
-	"totalCount\"\xce\x01\n" +
+	"totalCount\"\xeb\x01\n" +
 	"\bLogEntry\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\tR\brevision\x12\x1a\n" +
 	"\binstance\x18\x03 \x01(\tR\binstance\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12\x12\n" +
 	"\x04text\x18\x05 \x01(\tR\x04text\x122\n" +
-	"\arequest\x18\x06 \x01(\v2\x18.cirrus.v1.LoggedRequestR\arequest\"\xcf\x02\n" +
+	"\arequest\x18\x06 \x01(\v2\x18.cirrus.v1.LoggedRequestR\arequest\x12\x1b\n" +
+	"\tis_notice\x18\a \x01(\bR\bisNotice\"\xcf\x02\n" +
 	"\rLoggedRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x129\n" +
 	"\n" +

@@ -1738,7 +1738,7 @@ type ReadLogsRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ServiceKey string                 `protobuf:"bytes,1,opt,name=service_key,json=serviceKey,proto3" json:"service_key,omitempty"`
 	ServiceId  uint64                 `protobuf:"fixed64,5,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
-	// Number of stored lines to send, counted from the end. Zero means all.
+	// Number of stored lines to send, counted from the end and without notices. Zero means all.
 	TailLineCount uint32 `protobuf:"varint,2,opt,name=tail_line_count,json=tailLineCount,proto3" json:"tail_line_count,omitempty"`
 	// Keeps the stream open and sends new lines.
 	Follow bool `protobuf:"varint,3,opt,name=follow,proto3" json:"follow,omitempty"`

@@ -51,7 +51,9 @@ func (f logFilter) convertEntries(host string, entries []*hostv1.LogEntry, secre
 		if !isNotice && f.revision != 0 && entry.Revision != uint64(f.revision) {
 			continue
 		}
-		converted := &cirrusv1.LogEntry{Time: entry.Time, Revision: formatRevision(entry.Revision), Instance: entry.InstanceId, Host: host, Text: entry.Text}
+		converted := &cirrusv1.LogEntry{
+			Time: entry.Time, Revision: formatRevision(entry.Revision), Instance: entry.InstanceId, Host: host, Text: entry.Text, IsNotice: isNotice,
+		}
 		if f.isRequestLog && entry.Revision == 0 {
 			converted.Revision = ""
 		}

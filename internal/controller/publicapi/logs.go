@@ -15,6 +15,7 @@ import (
 	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/internal/controller/catalog"
 	"cirrus.example/cirrus/internal/controller/hostpool"
+	"cirrus.example/cirrus/internal/model/logtail"
 	"cirrus.example/cirrus/internal/model/retention"
 	"cirrus.example/cirrus/internal/util/redact"
 )
@@ -114,11 +115,11 @@ func (r *logReader) readTail(ctx context.Context) *cirrusv1.GetLogsResponse {
 		merged = append(merged, entries...)
 	}
 	sortByTime(merged, (*cirrusv1.LogEntry).GetTime)
-	r.unusedTailLength = max(0, r.tailLength-len(merged))
+	r.unusedTailLength = max(0, r.tailLength-countLines(merged))
 	for _, host := range unreachable {
 		r.hasMissedTail[host], r.isUnreachable[host] = true, true
 	}
-	tail := merged[max(0, len(merged)-r.tailLength):]
+	tail := selectTail(merged, r.tailLength)
 	if r.oldestTailTime = r.tailTime; len(tail) > 0 {
 		r.oldestTailTime = tail[0].Time.AsTime()
 	}
@@ -144,13 +145,21 @@ func (r *logReader) applyBatch(batch logBatch) *cirrusv1.GetLogsResponse {
 	r.recordProgress(batch.entries)
 	if !batch.isEnd && r.hasMissedTail[batch.host] {
 		delete(r.hasMissedTail, batch.host)
-		earlierCount := countEntriesBefore(batch.entries, r.tailTime)
-		recentCount := earlierCount - countEntriesBefore(batch.entries, r.oldestTailTime)
-		sentCount := min(earlierCount, r.tailLength, max(recentCount, r.unusedTailLength))
-		r.unusedTailLength = max(0, r.unusedTailLength-sentCount)
-		response.Entries = batch.entries[earlierCount-sentCount:]
+		earlier := batch.entries[:countEntriesBefore(batch.entries, r.tailTime)]
+		recentCount := countLines(earlier[countEntriesBefore(earlier, r.oldestTailTime):])
+		sent := selectTail(earlier, min(r.tailLength, max(recentCount, r.unusedTailLength)))
+		r.unusedTailLength = max(0, r.unusedTailLength-countLines(sent))
+		response.Entries = batch.entries[len(earlier)-len(sent):]
 	}
 	return response
+}
+
+func countLines(entries []*cirrusv1.LogEntry) int {
+	return logtail.CountLines(entries, (*cirrusv1.LogEntry).GetIsNotice)
+}
+
+func selectTail(entries []*cirrusv1.LogEntry, lineCount int) []*cirrusv1.LogEntry {
+	return logtail.Select(entries, lineCount, (*cirrusv1.LogEntry).GetIsNotice)
 }
 
 func countEntriesBefore(entries []*cirrusv1.LogEntry, limit time.Time) int {

@@ -27,6 +27,9 @@ type Entry struct {
 	Text     string // valid UTF-8 without a line feed
 }
 
+// IsNotice reports whether e stands for dropped or omitted lines.
+func (e Entry) IsNotice() bool { return e.Source == PlatformSource && e.Revision == 0 }
+
 // appendEntry encodes an entry as the line "c1:CRC32 UNIX_NANOSECONDS REVISION SOURCE TEXT".
 func appendEntry(data []byte, entry Entry) []byte {
 	start := len(data)
