@@ -46,6 +46,9 @@ func newLogsCommand() *cobra.Command {
 // printLogs prints one line, or one JSON object, per entry.
 func (p printer) printLogs(batch *cirrusv1.GetLogsResponse) error {
 	p.warnUnreachable(batch.GetUnreachableHosts())
+	if batch.GetDiscardedBefore() != nil {
+		p.printWarning("the log has reached its size limit, and has discarded lines from before " + formatTime(batch.GetDiscardedBefore()))
+	}
 	buffer := bufio.NewWriter(p.stdout)
 	p.stdout = buffer
 	for _, entry := range batch.GetEntries() {

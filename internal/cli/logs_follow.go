@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -74,7 +75,9 @@ func followLogs(ctx context.Context, call *invocation, request *cirrusv1.GetLogs
 		}
 		call.printWarning(fmt.Sprintf("the connection to the controller ended; resuming within the last %d lines: %v", maxLogTailLength, err))
 		request.Tail, isRepeated = maxLogTailLength, cursor.newRepetitionFilter()
-		err = call.Retry(ctx, receiveTail)
+		if err = call.Retry(ctx, receiveTail); err == nil && cursor.hasReached(batches.Msg().GetDiscardedBefore().AsTime()) {
+			batches.Msg().DiscardedBefore = nil
+		}
 	}
 	if ctx.Err() != nil {
 		return nil
@@ -86,6 +89,11 @@ func (c *logCursor) recordEntries(batch *cirrusv1.GetLogsResponse) {
 	for _, entry := range batch.GetEntries() {
 		c.lastTimes[entry.GetHost()] = entry.GetTime().AsTime()
 	}
+}
+
+// hasReached reports whether an entry from entryTime or later has been received.
+func (c *logCursor) hasReached(entryTime time.Time) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(c.lastTimes)), func(lastTime time.Time) bool { return !lastTime.Before(entryTime) })
 }
 
 // trimMissedTail limits the entries that precede missedTailTimes, since a resumed stream has the longest tail.
@@ -118,7 +126,7 @@ func (c *logCursor) trimMissedTail(batch *cirrusv1.GetLogsResponse) {
 // unreachable hosts send when they return.
 func (c *logCursor) skipTail(tail *cirrusv1.GetLogsResponse, tailTime time.Time) func(*cirrusv1.LogEntry) bool {
 	c.recordEntries(tail)
-	tail.Entries = nil
+	tail.Entries, tail.DiscardedBefore = nil, nil
 	for _, host := range tail.UnreachableHosts {
 		c.lastTimes[host] = tailTime
 	}

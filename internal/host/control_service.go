@@ -169,14 +169,17 @@ func sendLog(ctx context.Context, readLog func(naming.ServiceIdentity) ([]logs.E
 		return err
 	}
 	defer follower.Close()
+	response := &hostv1.ReadLogsResponse{}
+	if len(entries) > 0 && entries[0].FollowsDiscarded && entries[0].Time.After(request.Msg.Since.AsTime()) {
+		response.DiscardedBefore = timestamppb.New(entries[0].Time)
+	}
 	if since := request.Msg.Since; since != nil {
 		entries = slices.DeleteFunc(entries, func(entry logs.Entry) bool { return !entry.Time.After(since.AsTime()) })
 	}
 	if count := int(request.Msg.TailLineCount); count > 0 {
 		entries = logtail.Select(entries, count, logs.Entry.IsNotice)
 	}
-	for {
-		response := &hostv1.ReadLogsResponse{}
+	for ; ; response = new(hostv1.ReadLogsResponse) {
 		for _, entry := range entries {
 			response.Entries = append(response.Entries, &hostv1.LogEntry{
 				Time: timestamppb.New(entry.Time), Revision: uint64(entry.Revision), InstanceId: entry.Source, Text: entry.Text,

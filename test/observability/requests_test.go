@@ -178,3 +178,26 @@ func TestEncodedSecretInAPathIsNeitherShownNorStored(t *testing.T) {
 	require.Contains(t, string(stored), "/delivered/[redacted]")
 	require.NotContains(t, string(stored), secretStart)
 }
+
+func TestLogsWarnOfLinesThatTheSizeLimitHasDiscarded(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	cluster.DeployTestApp(t, "web", "--env=LOG_REQUESTS=1")
+	readWarnings := func(flags ...string) string {
+		_, warnings := runWithWarnings(t, cluster, append([]string{"logs", "web"}, flags...)...)
+		return warnings
+	}
+	require.Empty(t, readWarnings())
+	harness.WaitUntil(t, "the log discards its first line", func() bool {
+		for range 10 {
+			cluster.Get(t, "web", "/work?id="+strings.Repeat("x", 6000))
+		}
+		return len(readLog(t, cluster, "web", "--contains=boot")) == 0
+	})
+	for _, flag := range []string{"--since=1h", "--contains=boot"} {
+		require.Contains(t, readWarnings(flag), "has discarded lines from before", flag)
+	}
+	for _, flag := range []string{"--tail=10", "--since=" + time.Now().Format(time.RFC3339Nano), "--requests"} {
+		require.Empty(t, readWarnings(flag), flag)
+	}
+}

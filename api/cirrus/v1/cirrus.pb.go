@@ -2873,8 +2873,10 @@ type GetLogsResponse struct {
 	// Oldest first.
 	Entries          []*LogEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	UnreachableHosts []string    `protobuf:"bytes,2,rep,name=unreachable_hosts,json=unreachableHosts,proto3" json:"unreachable_hosts,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set with the tail if that may lack lines from before this time, which a host has discarded at its size limit.
+	DiscardedBefore *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=discarded_before,json=discardedBefore,proto3" json:"discarded_before,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetLogsResponse) Reset() {
@@ -2917,6 +2919,13 @@ func (x *GetLogsResponse) GetEntries() []*LogEntry {
 func (x *GetLogsResponse) GetUnreachableHosts() []string {
 	if x != nil {
 		return x.UnreachableHosts
+	}
+	return nil
+}
+
+func (x *GetLogsResponse) GetDiscardedBefore() *timestamppb.Timestamp {
+	if x != nil {
+		return x.DiscardedBefore
 	}
 	return nil
 }
@@ -3698,10 +3707,11 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\brequests\x18\x04 \x01(\bR\brequests\x120\n" +
 	"\x05since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\tR\brevision\x12\x1a\n" +
-	"\bcontains\x18\a \x01(\tR\bcontains\"m\n" +
+	"\bcontains\x18\a \x01(\tR\bcontains\"\xb4\x01\n" +
 	"\x0fGetLogsResponse\x12-\n" +
 	"\aentries\x18\x01 \x03(\v2\x13.cirrus.v1.LogEntryR\aentries\x12+\n" +
-	"\x11unreachable_hosts\x18\x02 \x03(\tR\x10unreachableHosts\"h\n" +
+	"\x11unreachable_hosts\x18\x02 \x03(\tR\x10unreachableHosts\x12E\n" +
+	"\x10discarded_before\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x0fdiscardedBefore\"h\n" +
 	"\x0fGetUsageRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12!\n" +
@@ -3881,57 +3891,58 @@ var file_cirrus_v1_cirrus_proto_depIdxs = []int32{
 	50, // 41: cirrus.v1.LoggedRequest.wake:type_name -> google.protobuf.Duration
 	51, // 42: cirrus.v1.GetLogsRequest.since:type_name -> google.protobuf.Timestamp
 	34, // 43: cirrus.v1.GetLogsResponse.entries:type_name -> cirrus.v1.LogEntry
-	40, // 44: cirrus.v1.GetUsageResponse.wake_samples:type_name -> cirrus.v1.WakeSample
-	51, // 45: cirrus.v1.WakeSample.time:type_name -> google.protobuf.Timestamp
-	51, // 46: cirrus.v1.Domain.certificate_expire_time:type_name -> google.protobuf.Timestamp
-	41, // 47: cirrus.v1.ListDomainsResponse.domains:type_name -> cirrus.v1.Domain
-	0,  // 48: cirrus.v1.CirrusService.GetIdentity:input_type -> cirrus.v1.GetIdentityRequest
-	2,  // 49: cirrus.v1.CirrusService.FindMissingBlobs:input_type -> cirrus.v1.FindMissingBlobsRequest
-	4,  // 50: cirrus.v1.CirrusService.UploadBlob:input_type -> cirrus.v1.UploadBlobRequest
-	52, // 51: cirrus.v1.CirrusService.FindLayers:input_type -> cirrus.v1.FindLayersRequest
-	53, // 52: cirrus.v1.CirrusService.ListBases:input_type -> cirrus.v1.ListBasesRequest
-	9,  // 53: cirrus.v1.CirrusService.Deploy:input_type -> cirrus.v1.DeployRequest
-	9,  // 54: cirrus.v1.CirrusService.DeployWithProgress:input_type -> cirrus.v1.DeployRequest
-	13, // 55: cirrus.v1.CirrusService.Rollback:input_type -> cirrus.v1.RollbackRequest
-	15, // 56: cirrus.v1.CirrusService.SetTraffic:input_type -> cirrus.v1.SetTrafficRequest
-	17, // 57: cirrus.v1.CirrusService.SetPreview:input_type -> cirrus.v1.SetPreviewRequest
-	18, // 58: cirrus.v1.CirrusService.DeleteService:input_type -> cirrus.v1.DeleteServiceRequest
-	21, // 59: cirrus.v1.CirrusService.ListServices:input_type -> cirrus.v1.ListServicesRequest
-	23, // 60: cirrus.v1.CirrusService.GetService:input_type -> cirrus.v1.GetServiceRequest
-	29, // 61: cirrus.v1.CirrusService.ListRevisions:input_type -> cirrus.v1.ListRevisionsRequest
-	32, // 62: cirrus.v1.CirrusService.ListLeases:input_type -> cirrus.v1.ListLeasesRequest
-	36, // 63: cirrus.v1.CirrusService.GetLogs:input_type -> cirrus.v1.GetLogsRequest
-	36, // 64: cirrus.v1.CirrusService.FollowLogs:input_type -> cirrus.v1.GetLogsRequest
-	38, // 65: cirrus.v1.CirrusService.GetUsage:input_type -> cirrus.v1.GetUsageRequest
-	42, // 66: cirrus.v1.CirrusService.SetDomain:input_type -> cirrus.v1.SetDomainRequest
-	43, // 67: cirrus.v1.CirrusService.DeleteDomain:input_type -> cirrus.v1.DeleteDomainRequest
-	45, // 68: cirrus.v1.CirrusService.ListDomains:input_type -> cirrus.v1.ListDomainsRequest
-	1,  // 69: cirrus.v1.CirrusService.GetIdentity:output_type -> cirrus.v1.GetIdentityResponse
-	3,  // 70: cirrus.v1.CirrusService.FindMissingBlobs:output_type -> cirrus.v1.FindMissingBlobsResponse
-	5,  // 71: cirrus.v1.CirrusService.UploadBlob:output_type -> cirrus.v1.UploadBlobResponse
-	54, // 72: cirrus.v1.CirrusService.FindLayers:output_type -> cirrus.v1.FindLayersResponse
-	55, // 73: cirrus.v1.CirrusService.ListBases:output_type -> cirrus.v1.ListBasesResponse
-	11, // 74: cirrus.v1.CirrusService.Deploy:output_type -> cirrus.v1.DeployResponse
-	12, // 75: cirrus.v1.CirrusService.DeployWithProgress:output_type -> cirrus.v1.DeployEvent
-	11, // 76: cirrus.v1.CirrusService.Rollback:output_type -> cirrus.v1.DeployResponse
-	16, // 77: cirrus.v1.CirrusService.SetTraffic:output_type -> cirrus.v1.SetTrafficResponse
-	28, // 78: cirrus.v1.CirrusService.SetPreview:output_type -> cirrus.v1.Revision
-	19, // 79: cirrus.v1.CirrusService.DeleteService:output_type -> cirrus.v1.DeleteServiceResponse
-	22, // 80: cirrus.v1.CirrusService.ListServices:output_type -> cirrus.v1.ListServicesResponse
-	24, // 81: cirrus.v1.CirrusService.GetService:output_type -> cirrus.v1.GetServiceResponse
-	30, // 82: cirrus.v1.CirrusService.ListRevisions:output_type -> cirrus.v1.ListRevisionsResponse
-	33, // 83: cirrus.v1.CirrusService.ListLeases:output_type -> cirrus.v1.ListLeasesResponse
-	37, // 84: cirrus.v1.CirrusService.GetLogs:output_type -> cirrus.v1.GetLogsResponse
-	37, // 85: cirrus.v1.CirrusService.FollowLogs:output_type -> cirrus.v1.GetLogsResponse
-	39, // 86: cirrus.v1.CirrusService.GetUsage:output_type -> cirrus.v1.GetUsageResponse
-	41, // 87: cirrus.v1.CirrusService.SetDomain:output_type -> cirrus.v1.Domain
-	44, // 88: cirrus.v1.CirrusService.DeleteDomain:output_type -> cirrus.v1.DeleteDomainResponse
-	46, // 89: cirrus.v1.CirrusService.ListDomains:output_type -> cirrus.v1.ListDomainsResponse
-	69, // [69:90] is the sub-list for method output_type
-	48, // [48:69] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	51, // 44: cirrus.v1.GetLogsResponse.discarded_before:type_name -> google.protobuf.Timestamp
+	40, // 45: cirrus.v1.GetUsageResponse.wake_samples:type_name -> cirrus.v1.WakeSample
+	51, // 46: cirrus.v1.WakeSample.time:type_name -> google.protobuf.Timestamp
+	51, // 47: cirrus.v1.Domain.certificate_expire_time:type_name -> google.protobuf.Timestamp
+	41, // 48: cirrus.v1.ListDomainsResponse.domains:type_name -> cirrus.v1.Domain
+	0,  // 49: cirrus.v1.CirrusService.GetIdentity:input_type -> cirrus.v1.GetIdentityRequest
+	2,  // 50: cirrus.v1.CirrusService.FindMissingBlobs:input_type -> cirrus.v1.FindMissingBlobsRequest
+	4,  // 51: cirrus.v1.CirrusService.UploadBlob:input_type -> cirrus.v1.UploadBlobRequest
+	52, // 52: cirrus.v1.CirrusService.FindLayers:input_type -> cirrus.v1.FindLayersRequest
+	53, // 53: cirrus.v1.CirrusService.ListBases:input_type -> cirrus.v1.ListBasesRequest
+	9,  // 54: cirrus.v1.CirrusService.Deploy:input_type -> cirrus.v1.DeployRequest
+	9,  // 55: cirrus.v1.CirrusService.DeployWithProgress:input_type -> cirrus.v1.DeployRequest
+	13, // 56: cirrus.v1.CirrusService.Rollback:input_type -> cirrus.v1.RollbackRequest
+	15, // 57: cirrus.v1.CirrusService.SetTraffic:input_type -> cirrus.v1.SetTrafficRequest
+	17, // 58: cirrus.v1.CirrusService.SetPreview:input_type -> cirrus.v1.SetPreviewRequest
+	18, // 59: cirrus.v1.CirrusService.DeleteService:input_type -> cirrus.v1.DeleteServiceRequest
+	21, // 60: cirrus.v1.CirrusService.ListServices:input_type -> cirrus.v1.ListServicesRequest
+	23, // 61: cirrus.v1.CirrusService.GetService:input_type -> cirrus.v1.GetServiceRequest
+	29, // 62: cirrus.v1.CirrusService.ListRevisions:input_type -> cirrus.v1.ListRevisionsRequest
+	32, // 63: cirrus.v1.CirrusService.ListLeases:input_type -> cirrus.v1.ListLeasesRequest
+	36, // 64: cirrus.v1.CirrusService.GetLogs:input_type -> cirrus.v1.GetLogsRequest
+	36, // 65: cirrus.v1.CirrusService.FollowLogs:input_type -> cirrus.v1.GetLogsRequest
+	38, // 66: cirrus.v1.CirrusService.GetUsage:input_type -> cirrus.v1.GetUsageRequest
+	42, // 67: cirrus.v1.CirrusService.SetDomain:input_type -> cirrus.v1.SetDomainRequest
+	43, // 68: cirrus.v1.CirrusService.DeleteDomain:input_type -> cirrus.v1.DeleteDomainRequest
+	45, // 69: cirrus.v1.CirrusService.ListDomains:input_type -> cirrus.v1.ListDomainsRequest
+	1,  // 70: cirrus.v1.CirrusService.GetIdentity:output_type -> cirrus.v1.GetIdentityResponse
+	3,  // 71: cirrus.v1.CirrusService.FindMissingBlobs:output_type -> cirrus.v1.FindMissingBlobsResponse
+	5,  // 72: cirrus.v1.CirrusService.UploadBlob:output_type -> cirrus.v1.UploadBlobResponse
+	54, // 73: cirrus.v1.CirrusService.FindLayers:output_type -> cirrus.v1.FindLayersResponse
+	55, // 74: cirrus.v1.CirrusService.ListBases:output_type -> cirrus.v1.ListBasesResponse
+	11, // 75: cirrus.v1.CirrusService.Deploy:output_type -> cirrus.v1.DeployResponse
+	12, // 76: cirrus.v1.CirrusService.DeployWithProgress:output_type -> cirrus.v1.DeployEvent
+	11, // 77: cirrus.v1.CirrusService.Rollback:output_type -> cirrus.v1.DeployResponse
+	16, // 78: cirrus.v1.CirrusService.SetTraffic:output_type -> cirrus.v1.SetTrafficResponse
+	28, // 79: cirrus.v1.CirrusService.SetPreview:output_type -> cirrus.v1.Revision
+	19, // 80: cirrus.v1.CirrusService.DeleteService:output_type -> cirrus.v1.DeleteServiceResponse
+	22, // 81: cirrus.v1.CirrusService.ListServices:output_type -> cirrus.v1.ListServicesResponse
+	24, // 82: cirrus.v1.CirrusService.GetService:output_type -> cirrus.v1.GetServiceResponse
+	30, // 83: cirrus.v1.CirrusService.ListRevisions:output_type -> cirrus.v1.ListRevisionsResponse
+	33, // 84: cirrus.v1.CirrusService.ListLeases:output_type -> cirrus.v1.ListLeasesResponse
+	37, // 85: cirrus.v1.CirrusService.GetLogs:output_type -> cirrus.v1.GetLogsResponse
+	37, // 86: cirrus.v1.CirrusService.FollowLogs:output_type -> cirrus.v1.GetLogsResponse
+	39, // 87: cirrus.v1.CirrusService.GetUsage:output_type -> cirrus.v1.GetUsageResponse
+	41, // 88: cirrus.v1.CirrusService.SetDomain:output_type -> cirrus.v1.Domain
+	44, // 89: cirrus.v1.CirrusService.DeleteDomain:output_type -> cirrus.v1.DeleteDomainResponse
+	46, // 90: cirrus.v1.CirrusService.ListDomains:output_type -> cirrus.v1.ListDomainsResponse
+	70, // [70:91] is the sub-list for method output_type
+	49, // [49:70] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_cirrus_v1_cirrus_proto_init() }

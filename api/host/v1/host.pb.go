@@ -1814,10 +1814,12 @@ func (x *ReadLogsRequest) GetSince() *timestamppb.Timestamp {
 }
 
 type ReadLogsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entries       []*LogEntry            `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Entries []*LogEntry            `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Set in the first response to the time of the oldest stored line, if that follows since and earlier ones were discarded.
+	DiscardedBefore *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=discarded_before,json=discardedBefore,proto3" json:"discarded_before,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadLogsResponse) Reset() {
@@ -1853,6 +1855,13 @@ func (*ReadLogsResponse) Descriptor() ([]byte, []int) {
 func (x *ReadLogsResponse) GetEntries() []*LogEntry {
 	if x != nil {
 		return x.Entries
+	}
+	return nil
+}
+
+func (x *ReadLogsResponse) GetDiscardedBefore() *timestamppb.Timestamp {
+	if x != nil {
+		return x.DiscardedBefore
 	}
 	return nil
 }
@@ -2398,9 +2407,10 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"service_id\x18\x05 \x01(\x06R\tserviceId\x12&\n" +
 	"\x0ftail_line_count\x18\x02 \x01(\rR\rtailLineCount\x12\x16\n" +
 	"\x06follow\x18\x03 \x01(\bR\x06follow\x120\n" +
-	"\x05since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"F\n" +
+	"\x05since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\x8d\x01\n" +
 	"\x10ReadLogsResponse\x122\n" +
-	"\aentries\x18\x01 \x03(\v2\x18.cirrus.host.v1.LogEntryR\aentries\"\x8b\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x18.cirrus.host.v1.LogEntryR\aentries\x12E\n" +
+	"\x10discarded_before\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x0fdiscardedBefore\"\x8b\x01\n" +
 	"\bLogEntry\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1f\n" +
@@ -2525,41 +2535,42 @@ var file_host_v1_host_proto_depIdxs = []int32{
 	38, // 23: cirrus.host.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
 	38, // 24: cirrus.host.v1.ReadLogsRequest.since:type_name -> google.protobuf.Timestamp
 	28, // 25: cirrus.host.v1.ReadLogsResponse.entries:type_name -> cirrus.host.v1.LogEntry
-	38, // 26: cirrus.host.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
-	11, // 27: cirrus.host.v1.RebuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
-	8,  // 28: cirrus.host.v1.HostService.BuildSnapshot:input_type -> cirrus.host.v1.BuildSnapshotRequest
-	12, // 29: cirrus.host.v1.HostService.ReplicateSnapshot:input_type -> cirrus.host.v1.ReplicateSnapshotRequest
-	33, // 30: cirrus.host.v1.HostService.ListFailedRebuilds:input_type -> cirrus.host.v1.ListFailedRebuildsRequest
-	0,  // 31: cirrus.host.v1.HostService.CountRouterSessions:input_type -> cirrus.host.v1.CountRouterSessionsRequest
-	14, // 32: cirrus.host.v1.HostService.PrefetchArtifact:input_type -> cirrus.host.v1.PrefetchArtifactRequest
-	10, // 33: cirrus.host.v1.HostService.DescribeSnapshot:input_type -> cirrus.host.v1.DescribeSnapshotRequest
-	16, // 34: cirrus.host.v1.HostService.ApplyRecord:input_type -> cirrus.host.v1.ApplyRecordRequest
-	18, // 35: cirrus.host.v1.HostService.ListLeases:input_type -> cirrus.host.v1.ListLeasesRequest
-	21, // 36: cirrus.host.v1.HostService.ListInstances:input_type -> cirrus.host.v1.ListInstancesRequest
-	26, // 37: cirrus.host.v1.HostService.ReadLogs:input_type -> cirrus.host.v1.ReadLogsRequest
-	26, // 38: cirrus.host.v1.HostService.ReadRequestLog:input_type -> cirrus.host.v1.ReadLogsRequest
-	29, // 39: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
-	31, // 40: cirrus.host.v1.PeerService.RebuildSnapshot:input_type -> cirrus.host.v1.RebuildSnapshotRequest
-	2,  // 41: cirrus.host.v1.DomainService.CheckDomain:input_type -> cirrus.host.v1.CheckDomainRequest
-	9,  // 42: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
-	13, // 43: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
-	34, // 44: cirrus.host.v1.HostService.ListFailedRebuilds:output_type -> cirrus.host.v1.ListFailedRebuildsResponse
-	1,  // 45: cirrus.host.v1.HostService.CountRouterSessions:output_type -> cirrus.host.v1.CountRouterSessionsResponse
-	15, // 46: cirrus.host.v1.HostService.PrefetchArtifact:output_type -> cirrus.host.v1.PrefetchArtifactResponse
-	5,  // 47: cirrus.host.v1.HostService.DescribeSnapshot:output_type -> cirrus.host.v1.StartDecision
-	17, // 48: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
-	19, // 49: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
-	22, // 50: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
-	27, // 51: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
-	27, // 52: cirrus.host.v1.HostService.ReadRequestLog:output_type -> cirrus.host.v1.ReadLogsResponse
-	30, // 53: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
-	32, // 54: cirrus.host.v1.PeerService.RebuildSnapshot:output_type -> cirrus.host.v1.RebuildSnapshotResponse
-	3,  // 55: cirrus.host.v1.DomainService.CheckDomain:output_type -> cirrus.host.v1.CheckDomainResponse
-	42, // [42:56] is the sub-list for method output_type
-	28, // [28:42] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	38, // 26: cirrus.host.v1.ReadLogsResponse.discarded_before:type_name -> google.protobuf.Timestamp
+	38, // 27: cirrus.host.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
+	11, // 28: cirrus.host.v1.RebuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
+	8,  // 29: cirrus.host.v1.HostService.BuildSnapshot:input_type -> cirrus.host.v1.BuildSnapshotRequest
+	12, // 30: cirrus.host.v1.HostService.ReplicateSnapshot:input_type -> cirrus.host.v1.ReplicateSnapshotRequest
+	33, // 31: cirrus.host.v1.HostService.ListFailedRebuilds:input_type -> cirrus.host.v1.ListFailedRebuildsRequest
+	0,  // 32: cirrus.host.v1.HostService.CountRouterSessions:input_type -> cirrus.host.v1.CountRouterSessionsRequest
+	14, // 33: cirrus.host.v1.HostService.PrefetchArtifact:input_type -> cirrus.host.v1.PrefetchArtifactRequest
+	10, // 34: cirrus.host.v1.HostService.DescribeSnapshot:input_type -> cirrus.host.v1.DescribeSnapshotRequest
+	16, // 35: cirrus.host.v1.HostService.ApplyRecord:input_type -> cirrus.host.v1.ApplyRecordRequest
+	18, // 36: cirrus.host.v1.HostService.ListLeases:input_type -> cirrus.host.v1.ListLeasesRequest
+	21, // 37: cirrus.host.v1.HostService.ListInstances:input_type -> cirrus.host.v1.ListInstancesRequest
+	26, // 38: cirrus.host.v1.HostService.ReadLogs:input_type -> cirrus.host.v1.ReadLogsRequest
+	26, // 39: cirrus.host.v1.HostService.ReadRequestLog:input_type -> cirrus.host.v1.ReadLogsRequest
+	29, // 40: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
+	31, // 41: cirrus.host.v1.PeerService.RebuildSnapshot:input_type -> cirrus.host.v1.RebuildSnapshotRequest
+	2,  // 42: cirrus.host.v1.DomainService.CheckDomain:input_type -> cirrus.host.v1.CheckDomainRequest
+	9,  // 43: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
+	13, // 44: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
+	34, // 45: cirrus.host.v1.HostService.ListFailedRebuilds:output_type -> cirrus.host.v1.ListFailedRebuildsResponse
+	1,  // 46: cirrus.host.v1.HostService.CountRouterSessions:output_type -> cirrus.host.v1.CountRouterSessionsResponse
+	15, // 47: cirrus.host.v1.HostService.PrefetchArtifact:output_type -> cirrus.host.v1.PrefetchArtifactResponse
+	5,  // 48: cirrus.host.v1.HostService.DescribeSnapshot:output_type -> cirrus.host.v1.StartDecision
+	17, // 49: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
+	19, // 50: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
+	22, // 51: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
+	27, // 52: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
+	27, // 53: cirrus.host.v1.HostService.ReadRequestLog:output_type -> cirrus.host.v1.ReadLogsResponse
+	30, // 54: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
+	32, // 55: cirrus.host.v1.PeerService.RebuildSnapshot:output_type -> cirrus.host.v1.RebuildSnapshotResponse
+	3,  // 56: cirrus.host.v1.DomainService.CheckDomain:output_type -> cirrus.host.v1.CheckDomainResponse
+	43, // [43:57] is the sub-list for method output_type
+	29, // [29:43] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_host_v1_host_proto_init() }

@@ -55,6 +55,8 @@ type logBatch struct {
 	host    string
 	entries []*cirrusv1.LogEntry
 	isEnd   bool
+	// discardedBefore is hostv1.ReadLogsResponse.DiscardedBefore.
+	discardedBefore *timestamppb.Timestamp
 }
 
 func (s *Server) newLogReader(ctx context.Context, request *cirrusv1.GetLogsRequest) (*logReader, error) {
@@ -103,27 +105,34 @@ func (s *Server) FollowLogs(ctx context.Context, request *cirrusv1.GetLogsReques
 
 func (r *logReader) readTail(ctx context.Context) *cirrusv1.GetLogsResponse {
 	r.tailTime = time.Now()
-	entriesByHost, unreachable := queryHosts(ctx, r.server.Hosts, r.server.listPastHosts(r.serviceKey, r.startTime, retention.Logs),
-		func(ctx context.Context, host string, client hostpool.Client) (entries []*cirrusv1.LogEntry, err error) {
-			request := r.newHostRequest(r.tailLength)
-			err = r.readHostLogs(ctx, host, client, request, func(batch []*cirrusv1.LogEntry) { entries = append(entries, batch...) })
-			return entries, err
+	tails, unreachable := queryHosts(ctx, r.server.Hosts, r.server.listPastHosts(r.serviceKey, r.startTime, retention.Logs),
+		func(ctx context.Context, host string, client hostpool.Client) (tail logBatch, err error) {
+			// Without follow, a host sends one message.
+			err = r.readHostLogs(ctx, host, client, r.newHostRequest(r.tailLength), func(batch logBatch) { tail = batch })
+			return tail, err
 		})
 	var merged []*cirrusv1.LogEntry
-	for _, entries := range entriesByHost {
-		r.recordProgress(entries)
-		merged = append(merged, entries...)
+	response := &cirrusv1.GetLogsResponse{UnreachableHosts: unreachable}
+	for _, tail := range tails {
+		r.recordProgress(tail.entries)
+		merged = append(merged, tail.entries...)
+		if tail.discardedBefore.AsTime().After(response.DiscardedBefore.AsTime()) {
+			response.DiscardedBefore = tail.discardedBefore
+		}
 	}
 	sortByTime(merged, (*cirrusv1.LogEntry).GetTime)
 	r.unusedTailLength = max(0, r.tailLength-countLines(merged))
 	for _, host := range unreachable {
 		r.hasMissedTail[host], r.isUnreachable[host] = true, true
 	}
-	tail := selectTail(merged, r.tailLength)
-	if r.oldestTailTime = r.tailTime; len(tail) > 0 {
-		r.oldestTailTime = tail[0].Time.AsTime()
+	response.Entries = selectTail(merged, r.tailLength)
+	if r.oldestTailTime = r.tailTime; len(response.Entries) > 0 {
+		r.oldestTailTime = response.Entries[0].Time.AsTime()
 	}
-	return &cirrusv1.GetLogsResponse{Entries: tail, UnreachableHosts: unreachable}
+	if r.unusedTailLength == 0 && !r.oldestTailTime.Before(response.DiscardedBefore.AsTime()) {
+		response.DiscardedBefore = nil // The discarded lines precede a full tail.
+	}
+	return response
 }
 
 // recordProgress takes consecutive entries of one host.
@@ -224,7 +233,7 @@ func (r *logReader) startStream(ctx context.Context, host string, batches chan<-
 	go func() {
 		// After a failure, followHosts starts another stream.
 		_ = r.server.Hosts.Call(streamContext, host, func(callContext context.Context, client hostpool.Client) error {
-			return r.readHostLogs(callContext, host, client, request, func(entries []*cirrusv1.LogEntry) { sendBatch(logBatch{host: host, entries: entries}) })
+			return r.readHostLogs(callContext, host, client, request, sendBatch)
 		})
 		sendBatch(logBatch{host: host, isEnd: true})
 		time.AfterFunc(followCheckInterval, finish) // Each batch wakes followHosts, which would otherwise retry at once.
@@ -241,7 +250,7 @@ func (r *logReader) newHostRequest(tailLength int) *hostv1.ReadLogsRequest {
 }
 
 // readHostLogs passes the matching entries of each message to receive. It may run concurrently.
-func (r *logReader) readHostLogs(ctx context.Context, host string, client hostpool.Client, request *hostv1.ReadLogsRequest, receive func([]*cirrusv1.LogEntry)) error {
+func (r *logReader) readHostLogs(ctx context.Context, host string, client hostpool.Client, request *hostv1.ReadLogsRequest, receive func(logBatch)) error {
 	readLog := client.ReadLogs
 	if r.filter.isRequestLog {
 		readLog = client.ReadRequestLog
@@ -267,7 +276,7 @@ func (r *logReader) readHostLogs(ctx context.Context, host string, client hostpo
 				secretsRevision = record.LastRevision
 			}
 		}
-		receive(r.filter.convertEntries(host, entries, secrets))
+		receive(logBatch{host: host, entries: r.filter.convertEntries(host, entries, secrets), discardedBefore: stream.Msg().DiscardedBefore})
 	}
 	return stream.Err()
 }

@@ -41,7 +41,7 @@ func (s BufferedStore) RestoreCopies(service naming.ServiceIdentity, copies []by
 // FlushIfLarge writes the entries of a service if they fill a third of its buffer. The next Flush reports a failure.
 func (s BufferedStore) FlushIfLarge(service naming.ServiceIdentity) {
 	s.mutex.Lock()
-	isLarge := s.unwritten[service] != nil && len(s.unwritten[service].data) > segmentSize/3
+	isLarge := s.unwritten[service] != nil && len(s.unwritten[service].data) > maxBufferSize/3
 	s.mutex.Unlock()
 	if isLarge {
 		_ = s.flushService(service)

@@ -25,6 +25,8 @@ type Entry struct {
 	Revision naming.Revision
 	Source   string // an instance ID, BootSource or PlatformSource
 	Text     string // valid UTF-8 without a line feed
+	// FollowsDiscarded marks the oldest entry of a log that has discarded earlier ones.
+	FollowsDiscarded bool
 }
 
 // IsNotice reports whether e stands for dropped or omitted lines.
@@ -69,20 +71,20 @@ func appendDecoded(entries []Entry, data []byte) []Entry {
 		nanoseconds, timeError := strconv.ParseInt(fields[0], 10, 64)
 		revision, revisionError := strconv.ParseUint(fields[1], 10, 64)
 		if timeError == nil && revisionError == nil {
-			entries = append(entries, Entry{time.Unix(0, nanoseconds), naming.Revision(revision), fields[2], fields[3]})
+			entries = append(entries, Entry{Time: time.Unix(0, nanoseconds), Revision: naming.Revision(revision), Source: fields[2], Text: fields[3]})
 		}
 	}
 	return entries
 }
 
-// buffer holds up to segmentSize bytes of encoded entries and counts those that did not fit.
+// buffer holds up to maxBufferSize bytes of encoded entries and counts those that did not fit.
 type buffer struct {
 	data         []byte
 	droppedCount int
 }
 
 func (b *buffer) add(encoded []byte) {
-	if b.droppedCount > 0 || len(b.data)+len(encoded) > segmentSize {
+	if b.droppedCount > 0 || len(b.data)+len(encoded) > maxBufferSize {
 		b.droppedCount++
 		return
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // Follower receives the new entries of one service. One that falls behind by
-// more than a segment loses entries, and gets an entry that says how many.
+// more than maxBufferSize loses entries, and gets an entry that says how many.
 type Follower struct {
 	store   *Store
 	service naming.ServiceIdentity

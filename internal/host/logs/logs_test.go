@@ -57,10 +57,30 @@ func TestLogIsBoundedAndKeepsTheNewestLines(t *testing.T) {
 		}
 	}
 	texts := readTexts(t, store, "web")
-	require.InDelta(t, 1.5*segmentSize, len(texts)*1000, segmentSize/2)
+	require.InDelta(t, 1.5*maxFileSize, len(texts)*1000, maxFileSize/2)
 	for index, text := range texts {
 		require.Equal(t, fmt.Sprintf("%01000d", lineCount-len(texts)+index), text)
 	}
+}
+
+func TestLogKeepsOneMebibyteAndReportsWhatItDiscards(t *testing.T) {
+	store, text := openTestStore(t, t.TempDir()), strings.Repeat("x", 10_000)
+	readEntries := func() []Entry {
+		entries, follower, err := store.Read("web")
+		require.NoError(t, err)
+		follower.Close()
+		return entries
+	}
+	for lineCount := 1; lineCount < 330; lineCount++ {
+		store.AppendMessage("web", 1, text)
+		if store.Flush(); lineCount%10 == 0 {
+			entries := readEntries()
+			require.GreaterOrEqual(t, len(entries), min(lineCount, 1<<20/len(text)))
+			require.Equal(t, len(entries) < lineCount, entries[0].FollowsDiscarded, "%d lines", lineCount)
+		}
+	}
+	require.NoError(t, os.Remove(store.formatPath("web", previousSuffix))) // as Collect does
+	require.True(t, readEntries()[0].FollowsDiscarded)
 }
 
 func TestFollowerSeesEachLineOnce(t *testing.T) {

@@ -4,6 +4,7 @@
 package logs
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,16 +23,19 @@ import (
 )
 
 const (
-	// segmentSize bounds each of a service's two files, its unwritten output and
-	// the backlog of each follower.
-	segmentSize = 512 << 10
-	flushDelay  = 100 * time.Millisecond
+	// maxFileSize bounds each of a service's two files. After a rotation, they together have at least that size.
+	maxFileSize = 1 << 20
+	// maxBufferSize bounds a service's unwritten output and the backlog of each follower.
+	maxBufferSize = 512 << 10
+	flushDelay    = 100 * time.Millisecond
 	// noticeRetryDelay separates the attempts to write the notices of dropped output.
 	noticeRetryDelay = 5 * time.Second
 
 	formatDirectory = "v1"
 	currentSuffix   = ".log"
 	previousSuffix  = ".old"
+	// continuationLine starts each file of a service but its first. It is no entry, so every release skips it.
+	continuationLine = "continued\n"
 )
 
 // Store holds the logs of one host. It is safe for concurrent use.
@@ -171,11 +175,16 @@ func (s *Store) appendToFileLocked(service naming.ServiceIdentity, data []byte) 
 	if info, err := os.Stat(path); err == nil {
 		size = info.Size()
 	}
-	if size > 0 && size+int64(len(data)) >= segmentSize {
+	if size > 0 && size+int64(len(data)) >= maxFileSize {
 		if err := os.Rename(path, s.formatPath(service, previousSuffix)); err != nil {
 			return err
 		}
 		size = 0
+	}
+	if size == 0 {
+		if _, err := os.Stat(s.formatPath(service, previousSuffix)); err == nil {
+			data = slices.Concat([]byte(continuationLine), data)
+		}
 	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
@@ -207,7 +216,10 @@ func (s *Store) Read(service naming.ServiceIdentity) ([]Entry, *Follower, error)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, nil, fmt.Errorf("read log of service %q: %w", service, err)
 		}
-		entries = appendDecoded(entries, data)
+		isOldest := len(entries) == 0
+		if entries = appendDecoded(entries, data); isOldest && len(entries) > 0 {
+			entries[0].FollowsDiscarded = bytes.HasPrefix(data, []byte(continuationLine))
+		}
 	}
 	entries = appendDecoded(entries, s.gaps[service].encodeNotice())
 	follower := &Follower{store: s, service: service, changed: make(chan struct{}, 1)}

@@ -96,5 +96,5 @@ func (w *Writer) endLineLocked() {
 }
 
 func (w *Writer) emitEntry(text string) {
-	w.store.appendEncoded(w.service, appendEntry(nil, Entry{time.Now(), w.revision, w.source, text}))
+	w.store.appendEncoded(w.service, appendEntry(nil, Entry{Time: time.Now(), Revision: w.revision, Source: w.source, Text: text}))
 }

@@ -24,6 +24,7 @@
  * @typedef {{id?: string, startTime: string, method: string, path: string, status?: number, outcome: string,
  *   duration: string, queue: string, wake: string}} LoggedRequest
  * @typedef {{time: string, revision?: string, instance: string, host: string, text?: string, request?: LoggedRequest}} LogEntry
+ * @typedef {{entries?: LogEntry[], unreachableHosts?: string[], discardedBefore?: string}} Log
  * @typedef {{name: string, role: string, state: string, draining?: boolean, leader?: boolean, zone?: string,
  *   version?: string, address?: string, homeShardCount?: number, replicaShardCount?: number}} ClusterNode
  * @typedef {{time: string, kind: string, project?: string, service?: string, node?: string, message?: string,
@@ -35,7 +36,7 @@
  *   "CirrusService/GetService": Status,
  *   "CirrusService/ListLeases": {leases?: Lease[], unreachableHosts?: string[]},
  *   "CirrusService/ListRevisions": {revisions: Revision[]},
- *   "CirrusService/GetLogs": {entries?: LogEntry[], unreachableHosts?: string[]},
+ *   "CirrusService/GetLogs": Log,
  *   "CirrusService/GetUsage": Usage,
  *   "CirrusService/Deploy": DeployResult,
  *   "CirrusService/Rollback": DeployResult,

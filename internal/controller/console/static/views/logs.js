@@ -15,6 +15,10 @@ function renderStatus({ status, outcome }) {
   return html`<span class=${isFailure ? "warning" : nothing}>${text}</span>`;
 }
 
+/** @param {string | undefined} time */
+const renderDiscardWarning = (time) =>
+  time ? html`<p class="warning">The log has reached its size limit, and has discarded lines from before ${formatPreciseTime(time)}</p>` : nothing;
+
 /** @type {Record<string, (entry: LogEntry) => unknown>} An entry without a request is a notice. */
 const REQUEST_COLUMNS = {
   Request: ({ request, text }) => html`<span class="line">${request ? `${request.method} ${request.path}` : text}</span>`,
@@ -39,7 +43,7 @@ const OUTPUT_COLUMNS = {
 /**
  * @param {import("./service.js").ServiceName} name
  * @param {boolean} isRequestLog
- * @returns {import("./service.js").Tab<{entries?: LogEntry[], unreachableHosts?: string[], revisions: import("../api.js").Revision[]}>}
+ * @returns {import("./service.js").Tab<import("../api.js").Log & {revisions: import("../api.js").Revision[]}>}
  */
 export const createLogsTab = (name, isRequestLog) => ({
   async load(parameters) {
@@ -58,8 +62,8 @@ export const createLogsTab = (name, isRequestLog) => ({
       ${renderButton(isPaused ? "Resume" : "Pause", true, () => setParameters({ paused: isPaused ? "" : "1" }))}
     </div>`;
   },
-  renderContent: ({ entries, unreachableHosts }) =>
-    html`${renderIncompleteWarning(unreachableHosts)}
+  renderContent: ({ entries, unreachableHosts, discardedBefore }) =>
+    html`${renderIncompleteWarning(unreachableHosts)} ${renderDiscardWarning(discardedBefore)}
     ${renderTable({
       label: isRequestLog ? "Requests" : "Logs",
       rows: entries,
