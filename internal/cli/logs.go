@@ -27,6 +27,9 @@ func newLogsCommand() *cobra.Command {
 		}
 		if !follow {
 			batch, err := call.GetLogs(ctx, request)
+			if err == nil {
+				err = checkFilterSupport(request, batch)
+			}
 			if err != nil {
 				return err
 			}
@@ -41,6 +44,15 @@ func newLogsCommand() *cobra.Command {
 	command.Flags().StringVar(&request.Revision, "revision", "", "print only the lines of this revision")
 	command.Flags().StringVar(&request.Contains, "contains", "", "print only the lines with this `text`, in upper or lower case")
 	return command
+}
+
+// checkFilterSupport fails if tail comes from a controller that has ignored a part of request.
+func checkFilterSupport(request *cirrusv1.GetLogsRequest, tail *cirrusv1.GetLogsResponse) error {
+	hasFilter := request.Requests || request.Since != nil || request.Revision != "" || request.Contains != ""
+	if hasFilter && !tail.GetSupportsFilters() {
+		return errors.New("the controller's release does not support --requests, --since, --revision or --contains; omit them until it is upgraded")
+	}
+	return nil
 }
 
 // printLogs prints one line, or one JSON object, per entry.

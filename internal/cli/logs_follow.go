@@ -35,10 +35,15 @@ type logCursor struct {
 func followLogs(ctx context.Context, call *invocation, request *cirrusv1.GetLogsRequest) error {
 	var batches *connect.ServerStreamForClient[cirrusv1.GetLogsResponse]
 	receiveTail := func() (err error) {
-		if batches, err = call.FollowLogs(ctx, request); err == nil && !batches.Receive() {
-			err = batches.Err()
-			_ = batches.Close()
+		if batches, err = call.FollowLogs(ctx, request); err != nil {
+			return err
 		}
+		if !batches.Receive() {
+			err = batches.Err()
+		} else if err = checkFilterSupport(request, batches.Msg()); err == nil {
+			return nil
+		}
+		_ = batches.Close()
 		return err
 	}
 	cursor := logCursor{lastTimes: map[string]time.Time{}, missedTailTimes: map[string]time.Time{}, tailLength: int(request.Tail)}

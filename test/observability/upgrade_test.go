@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -34,6 +35,13 @@ func TestObservationDuringAnUpgrade(t *testing.T) {
 		response, err := harness.Fetch(cluster.NewHTTPClient(router), harness.FormatURL("web", path))
 		require.NoError(t, err)
 		return response
+	}
+
+	require.Contains(t, cluster.RunCommand(t, "logs", "web"), "boot")
+	for _, flags := range []string{"--requests", "--since=1h", "--revision=r1", "--contains=boot", "--requests --follow"} {
+		output, err := cluster.TryCommand(append([]string{"logs", "web"}, strings.Fields(flags)...)...)
+		require.ErrorContains(t, err, "the controller's release does not support", flags)
+		require.Empty(t, output)
 	}
 
 	upgradeNode("controller-0")

@@ -2875,6 +2875,8 @@ type GetLogsResponse struct {
 	UnreachableHosts []string    `protobuf:"bytes,2,rep,name=unreachable_hosts,json=unreachableHosts,proto3" json:"unreachable_hosts,omitempty"`
 	// Set with the tail if that may lack lines from before this time, which a host has discarded at its size limit.
 	DiscardedBefore *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=discarded_before,json=discardedBefore,proto3" json:"discarded_before,omitempty"`
+	// Set with the tail. An earlier controller leaves it false, and ignores requests, since, revision and contains.
+	SupportsFilters bool `protobuf:"varint,4,opt,name=supports_filters,json=supportsFilters,proto3" json:"supports_filters,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2928,6 +2930,13 @@ func (x *GetLogsResponse) GetDiscardedBefore() *timestamppb.Timestamp {
 		return x.DiscardedBefore
 	}
 	return nil
+}
+
+func (x *GetLogsResponse) GetSupportsFilters() bool {
+	if x != nil {
+		return x.SupportsFilters
+	}
+	return false
 }
 
 type GetUsageRequest struct {
@@ -3707,11 +3716,12 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\brequests\x18\x04 \x01(\bR\brequests\x120\n" +
 	"\x05since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\tR\brevision\x12\x1a\n" +
-	"\bcontains\x18\a \x01(\tR\bcontains\"\xb4\x01\n" +
+	"\bcontains\x18\a \x01(\tR\bcontains\"\xdf\x01\n" +
 	"\x0fGetLogsResponse\x12-\n" +
 	"\aentries\x18\x01 \x03(\v2\x13.cirrus.v1.LogEntryR\aentries\x12+\n" +
 	"\x11unreachable_hosts\x18\x02 \x03(\tR\x10unreachableHosts\x12E\n" +
-	"\x10discarded_before\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x0fdiscardedBefore\"h\n" +
+	"\x10discarded_before\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x0fdiscardedBefore\x12)\n" +
+	"\x10supports_filters\x18\x04 \x01(\bR\x0fsupportsFilters\"h\n" +
 	"\x0fGetUsageRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12!\n" +

@@ -112,7 +112,7 @@ func (r *logReader) readTail(ctx context.Context) *cirrusv1.GetLogsResponse {
 			return tail, err
 		})
 	var merged []*cirrusv1.LogEntry
-	response := &cirrusv1.GetLogsResponse{UnreachableHosts: unreachable}
+	response := &cirrusv1.GetLogsResponse{UnreachableHosts: unreachable, SupportsFilters: true}
 	for _, tail := range tails {
 		r.recordProgress(tail.entries)
 		merged = append(merged, tail.entries...)
