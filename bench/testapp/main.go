@@ -54,6 +54,8 @@ func fillWithKeystream(data []byte, seed string) {
 func main() {
 	heapMegabytes, _ := strconv.Atoi(os.Getenv("HEAP_MB"))
 	keepAliveTimeout, _ := time.ParseDuration(os.Getenv("KEEP_ALIVE_TIMEOUT"))
+	bootDelay, _ := time.ParseDuration(os.Getenv("BOOT_DELAY"))
+	time.Sleep(bootDelay)
 	a := &app{
 		bootID:        strconv.FormatInt(time.Now().UnixNano(), 36), // After a use of crypto/rand, earlier releases would not clone.
 		version:       os.Getenv("VERSION"),

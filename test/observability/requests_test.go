@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/test/harness"
 )
 
@@ -200,4 +201,43 @@ func TestLogsWarnOfLinesThatTheSizeLimitHasDiscarded(t *testing.T) {
 	for _, flag := range []string{"--tail=10", "--since=" + time.Now().Format(time.RFC3339Nano), "--requests"} {
 		require.Empty(t, readWarnings(flag), flag)
 	}
+}
+
+func TestRequestWithoutAResponseHasItsQueueAndWakeTimes(t *testing.T) {
+	t.Parallel()
+	const waitDuration = 300 * time.Millisecond
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	waitForLease := func(service, state string) {
+		harness.WaitUntil(t, "a lease is "+state, func() bool { return strings.Contains(cluster.RunCommand(t, "leases", service), state) })
+	}
+	waitForLine := func(service, path string) *cirrusv1.LoggedRequest {
+		var entries []*cirrusv1.LogEntry
+		harness.WaitUntil(t, path+" is logged", func() bool {
+			entries = readLog(t, cluster, service, "--requests", "--contains", path)
+			return len(entries) > 0
+		})
+		return entries[0].Request
+	}
+
+	cluster.DeployTestApp(t, "slow", "--start-mode=boot", "--suspend=never", "--env=BOOT_DELAY=5s")
+	cancel := startRequest(t, cluster, "slow", "/waking")
+	waitForLease("slow", "/waking")
+	time.Sleep(waitDuration)
+	cancel()
+	request := waitForLine("slow", "/waking")
+	require.Equal(t, "client_closed", request.Outcome)
+	require.GreaterOrEqual(t, request.Wake.AsDuration(), waitDuration)
+	require.InDelta(t, request.Duration.AsDuration(), request.Queue.AsDuration()+request.Wake.AsDuration(), float64(time.Millisecond))
+
+	cluster.DeployTestApp(t, "web", "--max-concurrency=1", "--queue-timeout=1m", "--idle-timeout=1h")
+	cluster.Get(t, "web", "/status")
+	cancel = startRequest(t, cluster, "web", "/work?delay=1h")
+	waitForLease("web", "/work")
+	defer startRequest(t, cluster, "web", "/drop")()
+	waitForLease("web", "waiting")
+	time.Sleep(waitDuration)
+	cancel()
+	request = waitForLine("web", "/drop")
+	require.Equal(t, "instance_failed", request.Outcome)
+	require.GreaterOrEqual(t, request.Queue.AsDuration(), waitDuration)
 }

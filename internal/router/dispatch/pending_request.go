@@ -43,6 +43,7 @@ type pendingRequest struct {
 	// chosenRevision is that of the last Leased that had one, even if the request then waited or was rejected.
 	chosenRevision  naming.Revision
 	isWaitingOnHost bool // the stream's last Leased was pending
+	waits           waitClock
 
 	reservedSize     int64 // in the activator buffer; zero while the request has a lease
 	isAwaited        bool
@@ -102,6 +103,7 @@ func (p *pendingRequest) OpenStream(host *routing.Host, acquire session.Acquire)
 	acquire.MayDeferLeased = acquire.MayDeferLeased && isOptimistic && isComplete && !p.isAwaited
 	acquire.ClientConnectionID = p.clientSessions.add(open.client, p.clientConnectionID)
 	open.addExchange(e)
+	p.waits.endTime = d.loop.Now() // A deferred LEASED comes later than the lease.
 	e.stream = open.client.Open(&acquire, (*streamHandler)(e))
 	if isOptimistic {
 		open.optimisticDeadline = min(open.optimisticDeadline, d.loop.Now()+overdueDelay)
@@ -114,6 +116,7 @@ func (p *pendingRequest) InspectStream() (isSent, isSilent bool) {
 }
 
 func (p *pendingRequest) ResetStream() {
+	p.waits.setWaking(false, p.exchange.dispatcher.loop.Now())
 	p.exchange.abandonStream()
 	p.exchange.closeStream()
 	p.exchange.isSent = p.exchange.mayBeDelivered()
@@ -129,6 +132,9 @@ func (p *pendingRequest) sendRequest() {
 func (p *pendingRequest) handleLease(leased *session.Leased) {
 	e, d := p.exchange, p.exchange.dispatcher
 	p.scheduled.HandleLease(leased, e.isPreview)
+	if p.waits.setWaking(leased.IsRestoring, d.loop.Now()); p.isWaitingOnHost {
+		p.waits.endTime = d.loop.Now()
+	}
 	p.chosenRevision, p.isWaitingOnHost = cmp.Or(leased.Revision, p.chosenRevision), leased.IsPending()
 	if !e.isSent && !leased.IsQueued { // A queued request may wait for long, so it stays able to fail over.
 		p.sendRequest()
@@ -149,6 +155,7 @@ func (p *pendingRequest) handleLease(leased *session.Leased) {
 func (p *pendingRequest) handleRejection(rejection *session.Rejection) {
 	e := p.exchange
 	e.isSent, p.isWaitingOnHost = false, false
+	p.waits.setWaking(false, e.dispatcher.loop.Now())
 	e.closeStream()
 	service := e.service
 	if p.domain != "" { // The gate also rejects a custom domain that has moved to another service.
