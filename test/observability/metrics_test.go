@@ -329,3 +329,37 @@ func TestProjectSeesNothingOfAnotherOrOfADeletedOne(t *testing.T) {
 	harness.WaitUntil(t, "the router has reported", func() bool { return len(readMetrics(t, cluster, "web", "--project", "other").Total.Refusals) > 0 })
 	requireNoTrace(secondToken)
 }
+
+func TestCrashOfEitherNodeCountsAndLogsItsOpenRequests(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 2, Hosts: 1})
+	cluster.DeployTestApp(t, "web", "--env=LOG_REQUESTS=1", "--idle-timeout=1h")
+	openStream := func(router string) (requestID string) {
+		stream, err := cluster.NewHTTPClient(router).Get(harness.FormatURL("web", "/events?count=2&interval=1h"))
+		require.NoError(t, err)
+		t.Cleanup(func() { stream.Body.Close() })
+		return stream.Header.Get("Cirrus-Request-Id")
+	}
+	waitForAborts := func(cause string, expectedCount int) (log string) {
+		var count int
+		harness.WaitUntil(t, "the scrape has the aborts", func() bool {
+			_, scrape := scrapeProject(t, cluster, cluster.ReadClusterFile().Token, "")
+			count = sumSeries(t, scrape, "cirrus_service_aborts_total", cause)
+			return count >= expectedCount
+		})
+		require.Equal(t, expectedCount, count)
+		return cluster.RunCommand(t, "logs", "web", "--requests")
+	}
+
+	requestID, client := openStream("router-0"), cluster.NewHTTPClient("router-0")
+	go func() { _, _ = harness.Fetch(client, harness.FormatURL("web", "/work?delay=1h&id=unanswered")) }()
+	harness.WaitUntil(t, "the app has the request", func() bool { return len(readLog(t, cluster, "web", "--contains=begin unanswered")) > 0 })
+	cluster.SignalNode("router-0", syscall.SIGKILL)
+	log := waitForAborts("router_lost", 2)
+	require.Regexp(t, requestID+` GET /events 200 .* router_lost\n`, log)
+	require.Regexp(t, ` GET /work - .* router_lost\n`, log)
+
+	requestID = openStream("router-1")
+	cluster.SignalNode("host-0", syscall.SIGKILL)
+	require.Regexp(t, `r1 - `+requestID+` - - 200 .* host_lost\n`, waitForAborts("host_lost", 1))
+}

@@ -2667,9 +2667,9 @@ type LoggedRequest struct {
 	Method    string                 `protobuf:"bytes,3,opt,name=method,proto3" json:"method,omitempty"`
 	// Without the query.
 	Path string `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
-	// Zero if the client left before a response.
+	// Zero if the client left, or the router was lost, before a response.
 	Status int32 `protobuf:"varint,5,opt,name=status,proto3" json:"status,omitempty"`
-	// "complete", "client_closed" or a value of Cirrus-Error.
+	// "complete", "client_closed", "router_lost" or a value of Cirrus-Error.
 	Outcome string `protobuf:"bytes,6,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// From the arrival at the router to the end of the response. It includes queue and wake.
 	Duration      *durationpb.Duration `protobuf:"bytes,7,opt,name=duration,proto3" json:"duration,omitempty"`

@@ -313,7 +313,7 @@ func (e *exchange) OnWritable() { e.connection.upstream.resumeResponse() }
 func (e *exchange) OnReset(code failure.Code) {
 	switch {
 	case code == failure.HostLost:
-		e.record.outcome = code.String()
+		e.record.outcome = requestlog.OutcomeRouterLost
 		e.release(OutcomeSessionLost)
 	case e.upload != nil && e.hasRequestEnded:
 		// The client has left after a complete exchange, and the app has yet to read the end of the request.

@@ -10,7 +10,7 @@ import (
 )
 
 // requestRecord is what the tenant is shown of an exchange. The host records a request that has a response, or
-// that its client canceled after its delivery. The router records all others, and knows whether it retries them.
+// that lost its client or its router after its delivery. The router records all others, and knows whether it retries them.
 type requestRecord struct {
 	head requestlog.Head
 	// outcome is empty unless the exchange ends early.
@@ -40,15 +40,18 @@ func (e *exchange) recordResponse(status int) {
 // recordEnd precedes the change to stateFinished.
 func (e *exchange) recordEnd() {
 	record, recorder := &e.record, e.router.recorder
-	isCanceled := record.status == 0 && record.outcome == requestlog.OutcomeClientClosed && e.state == stateRelaying
-	if recorder == nil || e.state == stateFinished || record.status == 0 && !isCanceled {
-		return
-	}
-	if isCanceled {
-		recorder.CountCancellation(e.endpoint.source)
-	}
 	if e.upload != nil { // The response was complete.
 		record.outcome = ""
+	}
+	isClientLost, isRouterLost := record.outcome == requestlog.OutcomeClientClosed, record.outcome == requestlog.OutcomeRouterLost
+	isAbandoned := (isClientLost || isRouterLost) && e.state == stateRelaying
+	switch {
+	case recorder == nil || e.state == stateFinished || record.status == 0 && !isAbandoned:
+		return
+	case isRouterLost: // A router counts every other abort.
+		recorder.CountAbort(e.endpoint.source, record.outcome)
+	case record.status == 0:
+		recorder.CountCancellation(e.endpoint.source)
 	}
 	recorder.LogRequest(e.endpoint.source, e.leased.Instance, e.endpoint.secrets, &requestlog.Line{
 		Head: record.head, Status: record.status, Outcome: cmp.Or(record.outcome, requestlog.OutcomeComplete),

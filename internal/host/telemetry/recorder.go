@@ -141,6 +141,11 @@ func (r *Recorder) CountCancellation(source Source) {
 	r.updateRow(source, func(counts *telemetryv1.Counts) { counts.CanceledCount++ })
 }
 
+// CountAbort counts a delivered request that the platform cut short, and that its router may be unable to report.
+func (r *Recorder) CountAbort(source Source, cause string) {
+	r.updateRow(source, func(counts *telemetryv1.Counts) { metrics.AddCause(&counts.Aborts, cause, 1) })
+}
+
 // CountWake counts the start of an instance for which a request waited.
 func (r *Recorder) CountWake(source Source, kind metrics.WakeKind, duration time.Duration) {
 	r.updateRow(source, func(counts *telemetryv1.Counts) { metrics.AddWake(counts, kind, duration) })

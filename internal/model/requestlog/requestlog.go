@@ -15,6 +15,8 @@ import (
 const (
 	OutcomeComplete     = "complete"
 	OutcomeClientClosed = "client_closed"
+	// OutcomeRouterLost means that the host lost the session of the request, for example in a crash of the router.
+	OutcomeRouterLost = "router_lost"
 )
 
 // The limits on the values that a client chooses.
@@ -43,6 +45,9 @@ func ParseHead(text []byte) Head {
 	head = appendTruncated(append(head, ' '), target[:pathLength], maxPathLength)
 	return Head(appendTruncated(append(head, ' '), findClient(text), maxClientLength))
 }
+
+// FormatUnknownHead returns the head of a request of which only the ID remains.
+func FormatUnknownHead(id string) Head { return Head(id + " - - ") }
 
 // findRequestID returns the value of the last field, which a router always makes Cirrus-Request-Id.
 func findRequestID(text []byte) []byte {
@@ -103,7 +108,7 @@ type Line struct {
 	StartTime time.Time
 	// Status is zero without a response.
 	Status int
-	// Outcome is OutcomeComplete, OutcomeClientClosed or a value of Cirrus-Error.
+	// Outcome is one of the Outcome constants or a value of Cirrus-Error.
 	Outcome               string
 	Duration, Queue, Wake time.Duration
 }

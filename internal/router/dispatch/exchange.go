@@ -97,6 +97,7 @@ type Exchange struct {
 	revision     naming.Revision // pinned, previewed or leased
 	startTime    time.Duration
 	sessionIndex int32
+	response     responseRecord
 
 	isPreview   bool
 	isPooled    bool // the client is a pooling proxy

@@ -2,8 +2,10 @@ package dispatch
 
 import (
 	"cmp"
+	"encoding/hex"
 	"time"
 
+	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/model/requestlog"
 	"cirrus.example/cirrus/internal/router/refusals"
 )
@@ -47,6 +49,31 @@ func (e *Exchange) recordRefusal(status int, outcome string) {
 		result.Instance = p.lease.Instance
 	}
 	e.dispatcher.config.Refusals.RecordRefusal(&result)
+}
+
+// responseRecord is what an exchange keeps after the final head, to log the request if its host fails.
+// It lacks the method and the path, whose copy would cost every request an allocation.
+type responseRecord struct {
+	queueDuration, wakeDuration time.Duration
+	status                      int
+}
+
+func (e *Exchange) recordResponse(status int) {
+	e.response.status = status
+	e.response.queueDuration, e.response.wakeDuration = e.measureWaits()
+}
+
+// recordAbort adds a response that has failed after its head to the metrics of its service.
+func (e *Exchange) recordAbort(code failure.Code, outcome string) {
+	collector := e.dispatcher.config.Refusals
+	if code != failure.HostLost {
+		collector.RecordAbort(e.service, e.revision, outcome)
+		return
+	}
+	collector.RecordLostResponse(&refusals.Result{ServiceKey: e.service, Revision: e.revision, Line: requestlog.Line{
+		Head: requestlog.FormatUnknownHead(hex.EncodeToString(e.id[:])), Status: e.response.status, Outcome: outcome,
+		Duration: e.dispatcher.loop.Now() - e.startTime, Queue: e.response.queueDuration, Wake: e.response.wakeDuration,
+	}})
 }
 
 // isAtInstance reports whether a host has presumably delivered the request. That host records a reset as a cancellation.

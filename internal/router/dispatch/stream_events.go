@@ -24,6 +24,7 @@ func (h *streamHandler) OnHead(head *session.ResponseHead) {
 		lease := &e.pending.lease
 		d.counters.recordLatency(d.loop.Now()-e.startTime, lease.WakeDuration > 0)
 		e.recordStatus(head.Status)
+		e.recordResponse(head.Status)
 		if e.logEntry != nil {
 			e.logEntry.Lease = *lease
 		}
@@ -70,7 +71,7 @@ func (h *streamHandler) OnReset(code failure.Code) {
 		e.dispatcher.counters.recordFailure(code)
 		cause := rewrite.NewRefusal(code)
 		cause.Delivery = failure.DeliveryUnknown
-		e.dispatcher.config.Refusals.RecordAbort(e.service, e.revision, cause.Name)
+		e.recordAbort(code, cause.Name)
 		e.finishExchange(cause.Name).OnAborted(&cause)
 	case !e.mayBeDelivered() && code != failure.DeadlineExceeded:
 		e.pending.handleRejection(&session.Rejection{Code: failure.Unavailable, Retry: session.RetryElsewhere})

@@ -31,7 +31,7 @@ type Result struct {
 	// Revision is zero if none was chosen, and Instance is empty if the request reached none.
 	Revision naming.Revision
 	Instance string
-	// Line lacks Head and StartTime.
+	// Line lacks StartTime, and has a Head only in place of the field Head.
 	Line requestlog.Line
 	// Head is the request as rewritten for the app. It is not retained.
 	Head []byte
@@ -71,16 +71,30 @@ func (c *Collector) RecordRefusal(result *Result) {
 		} else {
 			metrics.AddCause(&counts.Refusals, result.Line.Outcome, 1)
 		}
-		if len(target.lines) >= maxServiceLineCount || c.lineCount >= maxLineCount {
-			target.omittedLineCount++
-			return
-		}
-		line := result.Line
-		line.Head, line.StartTime = requestlog.ParseHead(result.Head), now.Add(-line.Duration)
-		target.lines = append(target.lines, &telemetryv1.RequestLine{
-			Revision: uint64(result.Revision), InstanceId: result.Instance, Text: line.Encode(),
-		})
-		c.lineCount++
+		c.addLineLocked(target, result, now)
+	})
+}
+
+func (c *Collector) addLineLocked(target *batch, result *Result, now time.Time) {
+	if len(target.lines) >= maxServiceLineCount || c.lineCount >= maxLineCount {
+		target.omittedLineCount++
+		return
+	}
+	line := result.Line
+	if line.StartTime = now.Add(-line.Duration); line.Head == "" {
+		line.Head = requestlog.ParseHead(result.Head)
+	}
+	target.lines = append(target.lines, &telemetryv1.RequestLine{
+		Revision: uint64(result.Revision), InstanceId: result.Instance, Text: line.Encode(),
+	})
+	c.lineCount++
+}
+
+// RecordLostResponse is RecordAbort for a response whose host has failed, and so may not log the request.
+func (c *Collector) RecordLostResponse(result *Result) {
+	c.updateBatch(result.ServiceKey, result.Revision, func(target *batch, counts *telemetryv1.Counts, now time.Time) {
+		metrics.AddCause(&counts.Aborts, result.Line.Outcome, 1)
+		c.addLineLocked(target, result, now)
 	})
 }
 
