@@ -2,7 +2,7 @@
 //
 // Environment: PORT; VERSION, reported by /info and the App-Version header;
 // HEAP_MB of random live heap; LOG_REQUESTS=1 to print "begin ID UNIX_NANOS" and
-// "end ID UNIX_NANOS" for each request with an id parameter; KEEP_ALIVE_TIMEOUT;
+// "end ID UNIX_NANOS" for each request with an id parameter; KEEP_ALIVE_TIMEOUT; BOOT_DELAY;
 // CPU_TIME that each /work request uses, such as 20ms;
 // EVENT_SOCKET or DELIVERY_SOCKET (see event_socket.go); RESTORE_FAULT_FILE (see scenarios.go);
 // BROKER_ADDRESS and BROKER_LOGIN, which need EVENT_SOCKET (see broker.go).

@@ -104,7 +104,7 @@ func (c *controller) registerHandlers(parts *publicapi.Server) []func(context.Co
 	c.registerGauge("feed_subscribers", "Hosts and routers that follow this controller.", hub.CountSubscribers)
 	c.registerGauge("incomplete_artifacts", "Artifacts that the last repair could not complete on this disk.", parts.Repository.CountIncomplete)
 	c.registerGauge("store_revision", "Store revision that this controller has applied.", func() int { return int(parts.Store.GetRevision()) })
-	c.metrics.MustRegister(nodeCollector{parts.Store})
+	c.metrics.MustRegister(nodeCollector{parts.Store}, node.DomainExpiryCollector((&domains.ExpiryReader{Store: parts.Store}).ListEarliest))
 	return []func(context.Context) error{
 		(&events.ControllerWatcher{Store: parts.Store, Member: c.member}).Run,
 		func(ctx context.Context) error { return events.RunTrimming(ctx, parts.Store) },

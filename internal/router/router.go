@@ -105,6 +105,7 @@ func Run(ctx context.Context, config Config) error {
 	for path, getExpiry := range r.certificates.ListFileExpiries() {
 		r.metrics.MustRegister(node.NewFileExpiryMetric(path, getExpiry))
 	}
+	r.metrics.MustRegister(node.DomainExpiryCollector(r.certificates.ListFailedRenewals))
 	r.hostClients, r.refusals = &hostClients{identity: config.Identity}, refusals.NewCollector(r.metrics)
 	r.domains = &domainChecker{table: &r.table, hosts: r.hostClients}
 	r.certificates.RefreshDomain = r.domains.refreshDomain

@@ -67,7 +67,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Certificate {{ $labels.certificate }} of {{ $labels.instance }} expires within 14 days"
-          description: Replace a certificate file. A node renews its own certificate, and logs why it cannot.
+          description: Replace a certificate file, or a domain's supplied certificate. A node renews its own and ACME certificates, and logs why it cannot.
 
       - alert: CirrusArtifactsIncomplete
         expr: cirrus_controller_incomplete_artifacts > 0

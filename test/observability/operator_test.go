@@ -1,6 +1,12 @@
 package observability
 
 import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -159,4 +165,34 @@ func TestAlertRulesFireAndUseExportedSeries(t *testing.T) {
 	waitUntilStored(t, cluster, "web", 1)
 	_, scrape := scrapeProject(t, cluster, cluster.ReadClusterFile().Token, "")
 	runPromtool(t, scrape, "check", "metrics")
+}
+
+func TestCertificateExpiryIncludesACustomDomain(t *testing.T) {
+	t.Parallel()
+	const name = "shop.example.com"
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	cluster.DeployTestApp(t, "web")
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	require.NoError(t, err)
+	template := &x509.Certificate{DNSNames: []string{name}, NotAfter: time.Now().Add(time.Hour)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	require.NoError(t, err)
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	require.NoError(t, err)
+	_, err = cluster.API.SetDomain(t.Context(), &cirrusv1.SetDomainRequest{
+		Service: "web", Name: name,
+		CertificatePem: string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})),
+		PrivateKeyPem:  string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})),
+	})
+	require.NoError(t, err)
+	readExported := func() string {
+		response, err := harness.Fetch(http.DefaultClient, "http://"+cluster.GetNode("controller-0").AdminAddress+"/metrics")
+		require.NoError(t, err)
+		require.Equal(t, http.StatusOK, response.Status, response.Body)
+		return response.Body
+	}
+	require.Contains(t, readExported(), fmt.Sprintf("\ncirrus_node_certificate_expiry_timestamp_seconds{certificate=%q} %g\n", "domain:"+name, float64(template.NotAfter.Unix())))
+	_, err = cluster.API.DeleteDomain(t.Context(), &cirrusv1.DeleteDomainRequest{Name: name})
+	require.NoError(t, err)
+	require.NotContains(t, readExported(), name)
 }

@@ -35,6 +35,26 @@ func (c diskCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 }
 
+const (
+	expiryName = "cirrus_node_certificate_expiry_timestamp_seconds"
+	expiryHelp = "When a certificate that this node presents, trusts or stores expires."
+)
+
+var expiryMetric = prometheus.NewDesc(expiryName, expiryHelp, []string{"certificate"}, nil)
+
+// DomainExpiryCollector exports the certificates of custom domains. It returns their expiry by domain name.
+type DomainExpiryCollector func() map[string]time.Time
+
+// Describe sends nothing, since a registry allows a name either constant or variable labels.
+func (DomainExpiryCollector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (c DomainExpiryCollector) Collect(metrics chan<- prometheus.Metric) {
+	for name, expiry := range c() {
+		metrics <- prometheus.MustNewConstMetric(expiryMetric, prometheus.GaugeValue, float64(expiry.Unix()), "domain:"+name)
+	}
+}
+
 // NewFileExpiryMetric returns the gauge of a certificate file. getExpiry returns the zero time if it cannot be loaded.
 func NewFileExpiryMetric(path string, getExpiry func() time.Time) prometheus.Collector {
 	return newExpiryMetric("file:"+strings.ToValidUTF8(path, "?"), getExpiry)
@@ -42,8 +62,8 @@ func NewFileExpiryMetric(path string, getExpiry func() time.Time) prometheus.Col
 
 func newExpiryMetric(certificate string, getExpiry func() time.Time) prometheus.Collector {
 	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name:        "cirrus_node_certificate_expiry_timestamp_seconds",
-		Help:        "When a certificate that this node presents or trusts expires.",
+		Name:        expiryName,
+		Help:        expiryHelp,
 		ConstLabels: prometheus.Labels{"certificate": certificate},
 	}, func() float64 { return float64(max(getExpiry().Unix(), 0)) })
 }

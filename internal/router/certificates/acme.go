@@ -43,6 +43,8 @@ type acmeClient struct {
 	failures      sync.Map   // names in a local back-off
 	projectMutex  sync.Mutex // serializes chargeProject
 	prefetchQueue sync.Map   // names whose local copy may be outdated
+	// failedRenewals maps a name to the expiry of its certificate, from a back-off until the domain or its certificate changes.
+	failedRenewals sync.Map
 }
 
 // cancelKey is the context key of the function that ends a handshake's issuance.

@@ -10,6 +10,8 @@ import (
 
 	"github.com/caddyserver/certmagic"
 	"github.com/stretchr/testify/require"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 )
 
 // crashingStorage accepts remainingWrites writes. It stands for a router that then dies.
@@ -74,6 +76,26 @@ func TestBackoffAppliesToAllRouters(t *testing.T) {
 		require.EqualValues(t, 1, authority.orderCount.Load())
 		time.Sleep(2 * time.Second)
 		require.NotNil(t, fetchCertificate(other))
+	})
+}
+
+func TestFailedRenewalIsListedUntilOneSucceeds(t *testing.T) {
+	runWithAuthority(t, func(t *testing.T, authority *fakeAuthority) {
+		router, other := authority.startRouter(t), authority.startRouter(t)
+		certificate := fetchCertificate(router)
+		time.Sleep(renewalAge)
+		require.Empty(t, router.ListFailedRenewals())
+		authority.isFailing.Store(true)
+		for _, store := range []*Store{router, other} {
+			fetchCertificate(store)
+			time.Sleep(time.Hour) // The local back-off ends.
+			require.Equal(t, map[string]time.Time{testDomain: certificate.NotAfter}, store.ListFailedRenewals())
+		}
+		authority.isFailing.Store(false)
+		fetchCertificate(router)
+		require.Empty(t, router.ListFailedRenewals())
+		other.QueuePrefetch([]*clusterv1.DomainRecord{{Name: testDomain}})
+		require.Empty(t, other.ListFailedRenewals())
 	})
 }
 

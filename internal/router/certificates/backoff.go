@@ -101,6 +101,7 @@ func (c *acmeClient) recordFailure(ctx context.Context, name string) {
 
 func (c *acmeClient) recordSuccess(ctx context.Context, name string, isRenewal bool) {
 	slog.Info("obtained a certificate", "domain", name)
+	c.failedRenewals.Delete(name)
 	err := c.config.Storage.Delete(ctx, failurePrefix+name)
 	if !isRenewal {
 		err = errors.Join(err, c.chargeProject(ctx, name, -projectOrderInterval))
@@ -134,6 +135,29 @@ func (c *acmeClient) chargeProject(ctx context.Context, name string, cost time.D
 func (c *acmeClient) startLocalBackoff(name string, duration time.Duration) {
 	c.failures.Store(name, struct{}{})
 	time.AfterFunc(duration, func() { c.failures.Delete(name) })
+	var expiry time.Time
+	for _, cached := range c.cache.AllMatchingCertificates(name) {
+		if cached.Leaf.NotAfter.After(expiry) {
+			expiry = cached.Leaf.NotAfter
+		}
+	}
+	if !expiry.IsZero() {
+		c.failedRenewals.Store(name, expiry)
+	}
+}
+
+// ListFailedRenewals returns, by domain name, the expiry of each ACME certificate whose renewal has failed.
+// Any other may expire without harm, since a handshake renews it.
+func (s *Store) ListFailedRenewals() map[string]time.Time {
+	expiries := map[string]time.Time{}
+	if s.acme != nil {
+		for name, expiry := range s.acme.failedRenewals.Range {
+			if s.table.GetDomain(name.(string)) != nil {
+				expiries[name.(string)] = expiry.(time.Time)
+			}
+		}
+	}
+	return expiries
 }
 
 func newBackoffError(name string) error {

@@ -19,8 +19,12 @@ const prefetchInterval = time.Second
 // QueuePrefetch makes RunPrefetch copy the ACME certificates of changed domains.
 // A controller rewrites a domain's record whenever its certificate is stored.
 func (s *Store) QueuePrefetch(changed []*clusterv1.DomainRecord) {
+	if s.acme == nil {
+		return
+	}
 	for _, record := range changed {
-		if s.acme != nil && !record.GetDeleted() && len(record.GetCertificatePem()) == 0 {
+		s.acme.failedRenewals.Delete(record.GetName())
+		if !record.GetDeleted() && len(record.GetCertificatePem()) == 0 {
 			s.acme.prefetchQueue.Store(record.GetName(), struct{}{})
 		}
 	}
