@@ -42,6 +42,8 @@ func TestEventsNameEachChangeAndItsToken(t *testing.T) {
 		_, err := runWithToken(cluster, token.Secret, strings.Fields(arguments)...)
 		require.NoError(t, err)
 	}
+	_, err = runWithToken(cluster, token.Secret, "deploy", "web", harness.BuildTestApp(t), "--", "/bin/sh", "-c", "echo private output; exit 1")
+	require.ErrorContains(t, err, "private output")
 	_, err = runWithToken(cluster, token.Secret, "traffic", "web", "r9=100")
 	require.Error(t, err)
 	_, err = runWithToken(cluster, token.Secret, "events")
@@ -63,10 +65,11 @@ func TestEventsNameEachChangeAndItsToken(t *testing.T) {
 		"deploy" + caller + "created r2; traffic r1=100%",
 		"traffic" + caller + "traffic r1=90% r2=10%",
 		"rollback" + caller + "traffic r1=100%",
+		"failed_deploy" + caller + "the revision did not start (failed_precondition); traffic is unchanged",
 		"delete default/web initial deleted the service",
 	}, events)
 	for flags, expectedCount := range map[string]int{
-		"--kind=deploy": 2, "--kind=join": 2, "--kind=deploy --tail=1 --since=1h": 1, "--contains=" + token.Token.Id: 3,
+		"--kind=deploy": 2, "--kind=join": 2, "--kind=deploy --tail=1 --since=1h": 1, "--contains=" + token.Token.Id: 4,
 		"--kind=deploy --since=" + time.Now().Format(time.RFC3339Nano): 0,
 	} {
 		require.Equal(t, 1+expectedCount, strings.Count(cluster.RunCommand(t, append(strings.Fields(flags), "events")...), "\n"), flags)

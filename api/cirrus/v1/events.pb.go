@@ -22,12 +22,12 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Event is a committed change of a service, or a change in the state of a node.
+// Event is a committed change or a failed deploy of a service, or a change in the state of a node.
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// On the clock of a controller.
 	Time *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
-	// For a service: "deploy", "rollback", "traffic", "preview" or "delete".
+	// For a service: "deploy", "failed_deploy", "rollback", "traffic", "preview" or "delete".
 	// For a node: "join", "start", "stop", "failure", "recovery", "drain", "removal" or "election".
 	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	// Either project and service are set, or node.

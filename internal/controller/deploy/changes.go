@@ -13,6 +13,7 @@ import (
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/internal/controller/catalog"
+	"cirrus.example/cirrus/internal/controller/events"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/model/naming"
@@ -58,6 +59,7 @@ func (d *Deployer) Deploy(ctx context.Context, key string, request *cirrusv1.Dep
 			boot.ChecksSystemFiles = isRedeploy && spec.Settings.GetShareSnapshot()
 			start, err = d.prepareCurrentSnapshot(ctx, a, revision, spec, boot)
 			if err != nil {
+				events.RecordFailedDeploy(ctx, d.config.Store, key, err)
 				return 0, err
 			}
 			preparedSnapshotKey = FindRevision(a.record, revision).SnapshotKey

@@ -21,11 +21,12 @@ import (
 
 // The values of Event.kind, which are stored.
 const (
-	kindDeploy   = "deploy"
-	kindRollback = "rollback"
-	kindTraffic  = "traffic"
-	kindPreview  = "preview"
-	kindDelete   = "delete"
+	kindDeploy       = "deploy"
+	kindFailedDeploy = "failed_deploy"
+	kindRollback     = "rollback"
+	kindTraffic      = "traffic"
+	kindPreview      = "preview"
+	kindDelete       = "delete"
 
 	kindJoin     = "join"
 	kindStart    = "start"
@@ -38,7 +39,7 @@ const (
 )
 
 var (
-	serviceKinds = []string{kindDeploy, kindRollback, kindTraffic, kindPreview, kindDelete}
+	serviceKinds = []string{kindDeploy, kindFailedDeploy, kindRollback, kindTraffic, kindPreview, kindDelete}
 	nodeKinds    = []string{kindJoin, kindStart, kindStop, kindFailure, kindRecovery, kindDrain, kindRemoval, kindElection}
 )
 

@@ -1,13 +1,17 @@
 package events
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
 	"strings"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/model/naming"
 )
 
@@ -36,4 +40,20 @@ func DescribeServiceChange(request proto.Message, record *clusterv1.ServiceRecor
 		event.Kind, event.Message = kindDelete, "deleted the service"
 	}
 	return event
+}
+
+// RecordFailedDeploy logs a deploy of the service key whose app did not start. The event omits the text of cause,
+// which has the app's output. A canceled deploy has none, nor has an attempt that its client repeats.
+func RecordFailedDeploy(ctx context.Context, s *store.Store, key string, cause error) {
+	code := connect.CodeOf(cause)
+	if ctx.Err() != nil || code == connect.CodeUnavailable {
+		return
+	}
+	event := &cirrusv1.Event{Kind: kindFailedDeploy, Message: fmt.Sprintf("the revision did not start (%s); traffic is unchanged", code)}
+	event.Project, event.Service = naming.SplitKey(key)
+	txn := s.Begin()
+	s.ServiceEvents.Append(txn, event)
+	if _, err := txn.Commit(ctx); err != nil {
+		slog.Warn("cannot store the event of a failed deploy", "service", key, "error", err)
+	}
 }

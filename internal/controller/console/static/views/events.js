@@ -4,7 +4,10 @@ import { formatTime } from "../format.js";
 import { html, nothing } from "../libraries.js";
 
 const TAIL_LENGTH = 200;
-const KINDS = ["deploy", "rollback", "traffic", "preview", "delete", "join", "start", "stop", "failure", "recovery", "drain", "removal", "election"];
+const KINDS = [
+  ...["deploy", "failed_deploy", "rollback", "traffic", "preview", "delete"],
+  ...["join", "start", "stop", "failure", "recovery", "drain", "removal", "election"],
+];
 
 /** @returns {import("../main.js").View<import("../api.js").ClusterEvent[]>} */
 export const createEventsView = () => ({
