@@ -136,6 +136,10 @@ func (s *Server) serveScrape(w http.ResponseWriter, r *http.Request) {
 		_ = connect.NewErrorWriter().Write(w, r, err)
 		return
 	}
+	s.writeScrape(w, r, identitiesByHost)
+}
+
+func (s *Server) writeScrape(w http.ResponseWriter, r *http.Request, identitiesByHost map[string][]string) {
 	totals, unreachable := queryHosts(r.Context(), s.Hosts, slices.Collect(maps.Keys(identitiesByHost)),
 		func(ctx context.Context, host string, client hostpool.Client) (*telemetryv1.ReadTotalsResponse, error) {
 			return getMessage(client.ReadTotals(ctx, connect.NewRequest(&telemetryv1.ReadTotalsRequest{ServiceIdentities: identitiesByHost[host]})))

@@ -23,11 +23,12 @@ func readCPUTime(b *testing.B) time.Duration {
 }
 
 // BenchmarkRequest reports the CPU time for each request of a host with a number of services that each have a rate of
-// requests per second. One iteration is a minute of that, with its writes and syncs.
+// requests per second. One iteration is a minute of that, with its writes and syncs. Each service has secrets.
 func BenchmarkRequest(b *testing.B) {
-	for _, load := range []struct{ serviceCount, rate int }{{3, 10}, {100, 1}, {100, 10}, {1, 10_000}} {
+	for _, load := range []struct{ serviceCount, rate int }{{3, 10}, {100, 1}, {100, 10}, {2000, 1}, {1, 10_000}} {
 		b.Run(fmt.Sprintf("services=%d/rate=%d", load.serviceCount, load.rate), func(b *testing.B) {
 			store, head := Open(b.TempDir()), []byte(benchmarkHead)
+			secrets := NewSecrets([]string{"q7Zk+Vt3/9xLmP2aRw8sYb==", "postgres://shop:8sYbq7Zk@db.example.com/shop"})
 			sources := make([]Source, load.serviceCount)
 			for index := range sources {
 				sources[index] = Source{naming.FormatIdentity("service", uint64(index+1)), 1}
@@ -39,7 +40,7 @@ func BenchmarkRequest(b *testing.B) {
 						requestCount++
 						source, latency := sources[requestCount%len(sources)], time.Duration(500+requestCount*997%30_011)*time.Microsecond
 						store.CountResponse(source, 200, latency)
-						store.LogRequest(source, "host-1-abcdef-1", nil, &requestlog.Line{
+						store.LogRequest(source, "host-1-abcdef-1", secrets, &requestlog.Line{
 							Head: requestlog.ParseHead(head), Status: 200, Outcome: requestlog.OutcomeComplete, Duration: latency,
 						})
 					}
@@ -49,5 +50,22 @@ func BenchmarkRequest(b *testing.B) {
 			}
 			b.ReportMetric(float64(readCPUTime(b)-startTime)/float64(requestCount), "cpu-ns/request")
 		})
+	}
+}
+
+// BenchmarkReadTotals is a host's part of a scrape of 1,000 active services, with their files in the page cache.
+func BenchmarkReadTotals(b *testing.B) {
+	store, services := Open(b.TempDir()), make([]naming.ServiceIdentity, 1000)
+	for index := range services {
+		services[index] = naming.FormatIdentity("service", uint64(index+1))
+		store.CountResponse(Source{services[index], 1}, 200, time.Millisecond)
+	}
+	flushAndCheckpoint(store)
+	for b.Loop() {
+		for _, service := range services {
+			if rows, err := store.ReadTotals(service); err != nil || len(rows) != 1 {
+				b.Fatalf("service %s has %d rows: %v", service, len(rows), err)
+			}
+		}
 	}
 }
