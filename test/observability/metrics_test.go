@@ -241,17 +241,23 @@ func TestRefusalsAreCountedAfterAnOutageOfEveryHost(t *testing.T) {
 	result := waitForRequestCount(t, cluster, 1, "web")
 	require.Equal(t, map[string]int64{response.Header.Get("Cirrus-Error"): 1}, result.Total.Refusals)
 	require.Contains(t, cluster.RunCommand(t, "logs", "web", "--requests"), response.Header.Get("Cirrus-Request-Id")+" GET /during-outage 503")
+	waitUntilRefusalIsStored(t, cluster, "web")
 	restartHost(t, cluster)
 	require.Len(t, listTelemetryFiles(t, cluster), 2, "only the deployed service has metrics and a request log")
 }
 
-// restartHost makes the only host move its write-ahead log to the files of its services.
+// waitUntilRefusalIsStored is waitUntilStored for one refusal.
+func waitUntilRefusalIsStored(t *testing.T, cluster *harness.Cluster, service string) {
+	t.Helper()
+	harness.WaitUntil(t, "the scrape has the refusal", func() bool {
+		_, scrape := scrapeProject(t, cluster, cluster.ReadClusterFile().Token, "")
+		return sumSeries(t, scrape, "cirrus_service_refusals_total", service) == 1
+	})
+}
+
+// restartHost kills the only host, which then moves its write-ahead log to the files of its services.
 func restartHost(t *testing.T, cluster *harness.Cluster) {
 	host := cluster.GetNode("host-0")
-	harness.WaitUntil(t, "the host has flushed", func() bool {
-		_, err := os.Stat(filepath.Join(host.DataDir, "metrics", "wal-v1"))
-		return err == nil
-	})
 	cluster.SignalNode(host.Name, syscall.SIGKILL)
 	harness.WaitUntil(t, "the host has restarted", func() bool { return cluster.GetNode(host.Name).PID != host.PID })
 	harness.WaitUntilReady(t, host)

@@ -170,6 +170,7 @@ func TestEncodedSecretInAPathIsNeitherShownNorStored(t *testing.T) {
 
 	waitForRequestCount(t, cluster, 3, "web")
 	require.Len(t, findMatches(`GET /\w+/\[redacted\] `, cluster.RunCommand(t, "logs", "web", "--requests")), 3)
+	waitUntilRefusalIsStored(t, cluster, "web")
 	restartHost(t, cluster)
 	paths, err := filepath.Glob(filepath.Join(cluster.GetNode("host-0").DataDir, "requests", "v1", "*"))
 	require.NoError(t, err)

@@ -50,9 +50,11 @@ type Store struct {
 	// flushMutex serializes flushes and checkpoints. It is taken before fileMutex.
 	flushMutex    sync.Mutex
 	writeAheadLog writeAheadLog
-	// fileMutex is held while rows move from the Recorder to flushed or from there to a file, so a reader sees each once.
+	// fileMutex is held while rows move between the Recorder, flushing, flushed and a file, so a reader sees each once.
 	fileMutex sync.Mutex
 	history   history
+	// flushing has the activities that Flush is writing.
+	flushing map[naming.ServiceIdentity]*activity
 	// flushed has the rows and gaps of the write-ahead log.
 	flushed map[naming.ServiceIdentity]*activity
 }
@@ -125,13 +127,17 @@ func (s *Store) Flush() {
 	defer s.flushMutex.Unlock()
 	s.fileMutex.Lock()
 	activities := s.takeActivities()
-	for service, source := range activities {
-		ensureActivity(s.flushed, service).addRows(source.rows.ListRows(), source.lastGapUnixSeconds)
-	}
+	s.flushing = activities
 	s.fileMutex.Unlock()
 	if len(activities) > 0 {
 		s.warnIfFailed(s.writeAheadLog.appendActivities(activities))
 	}
+	s.fileMutex.Lock()
+	s.flushing = nil
+	for service, source := range activities {
+		ensureActivity(s.flushed, service).addRows(source.rows.ListRows(), source.lastGapUnixSeconds)
+	}
+	s.fileMutex.Unlock()
 	for service := range activities {
 		s.requestLog.FlushIfLarge(service)
 	}
@@ -206,8 +212,10 @@ func (s *Store) ReadHistory(service naming.ServiceIdentity, startTime time.Time,
 		return nil, fmt.Errorf("read the metrics of service %q: %w", service, err)
 	}
 	recent := s.copyActivity(service)
-	if source := s.flushed[service]; source != nil {
-		recent.addRows(source.rows.ListRows(), source.lastGapUnixSeconds)
+	for _, source := range []*activity{s.flushed[service], s.flushing[service]} {
+		if source != nil {
+			recent.addRows(source.rows.ListRows(), source.lastGapUnixSeconds)
+		}
 	}
 	table := metrics.Table{}
 	for _, row := range slices.Concat(content.Rows, recent.rows.ListRows()) {
@@ -219,7 +227,7 @@ func (s *Store) ReadHistory(service naming.ServiceIdentity, startTime time.Time,
 	return &telemetryv1.ReadHistoryResponse{Rows: table.ListRows(), HasGap: hasGap}, nil
 }
 
-// ReadTotals returns StoredRecord.totals. It omits the counts since the last Flush, so that a crash lowers no total.
+// ReadTotals returns StoredRecord.totals. It omits the counts that no Flush has written, so that a crash lowers no total.
 func (s *Store) ReadTotals(service naming.ServiceIdentity) ([]*telemetryv1.Row, error) {
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()

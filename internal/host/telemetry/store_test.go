@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -310,4 +311,26 @@ func TestStoredFormatOpens(t *testing.T) {
 	line, err := requestlog.Decode(entries[0].Text)
 	require.NoError(t, err)
 	assert.Equal(t, requestlog.Head("00ff GET /cart "), line.Head)
+}
+
+func TestTotalsHaveNothingThatACrashCanLose(t *testing.T) {
+	store := Open(t.TempDir())
+	store.CountResponse(webSource, 200, time.Millisecond)
+	flushAndCheckpoint(store)
+	// A FIFO blocks the next flush until it has a reader, as a slow disk would.
+	require.NoError(t, os.Remove(store.writeAheadLog.path))
+	require.NoError(t, syscall.Mkfifo(store.writeAheadLog.path, 0o600))
+	store.CountResponse(webSource, 200, time.Millisecond)
+	requireResponseCount(t, store, time.Hour, 2, false)
+	var flush sync.WaitGroup
+	flush.Go(store.Flush)
+	require.Eventually(t, func() bool { return len(store.copyActivity(webSource.Service).rows) == 0 }, time.Minute, time.Millisecond)
+	requireTotal(t, store, 1)
+	requireResponseCount(t, store, time.Hour, 2, false)
+
+	_, err := os.ReadFile(store.writeAheadLog.path)
+	require.NoError(t, err)
+	flush.Wait()
+	requireTotal(t, store, 2)
+	requireResponseCount(t, store, time.Hour, 2, false)
 }
