@@ -100,4 +100,4 @@ have thinned out the rare failures, and the first 100 requests of a test.
 
 Filters run in the controller. That moves up to 1 MiB from each host, but works with hosts of the previous release, and
 follows the redaction of secrets in paths. A filter on the host would have revealed a secret one character at a time.
-The host's files have the unredacted path, since a host knows the secrets only of a running instance.
+At first the host's files had the unredacted path; [1843](1843-secrets-in-paths.md) changed that.
