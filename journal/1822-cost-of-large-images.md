@@ -35,7 +35,8 @@ decoded manifest beside the merged tree, which a streaming decoder and a more co
 ## Redeploy
 
 With 965 MiB in 18,399 entries, five redeploys with a new layer of 1 MiB took 3.7 to 4.5 s, against 0.6 s for the same
-app as a directory. An earlier run with 1.1 GiB took 2.4 to 3.5 s, and 2,048 MiB took 5.3 to 7.0 s. The client reads
+app as a directory. Two further runs took 4.6 to 6.4 s and, at a load average of 14 to 76, 2.4 to 3.5 s.
+With 2,048 MiB it took 5.3 to 7.0 s. The client reads
 only the new layer, and a host only the manifests. But `Persist` reads every blob on each controller, to count intact
 copies before it acknowledges, and here three controllers shared the CPUs.
 
