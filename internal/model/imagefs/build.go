@@ -29,7 +29,7 @@ type Trees struct {
 
 // BuildTrees merges the layers of image. It has one layer's manifest in memory at a time.
 func BuildTrees(image *artifact.Image, store LayerStore) (*Trees, error) {
-	m := &merger{root: newDirectory()}
+	m := &merger{root: newDirectory(), occurrenceCounts: map[string]uint32{}}
 	loadAndApply := func(reference artifact.LayerReference, place placement) error {
 		name, layer, err := store.LoadLayer(reference)
 		if err != nil {

@@ -87,6 +87,7 @@ var mergeCases = map[string]struct {
 	"dangling parent":           {[]string{"a->/b/c", "a/d=1"}, "a->/b/c b/ b/c/ b/c/d=1"},
 	"hard link":                 {[]string{"a=1 b=>a c=>./b", "a=2"}, "a=2 b=1 c=1"},
 	"hard link to lower layer":  {[]string{"a/ a/b=1 c->a", "d=>c/b"}, "a/ a/b=1 c->a d=1"},
+	"repeated layer":            {[]string{"a=1 b=>a", "c=>a d=>b", "a=1 b=>a"}, "a=1 b=1 c=1 d=1"},
 	"hard link to symlink":      {[]string{"a=1 b->a c=>b"}, "a=1 b->a c->a"},
 	"hard link outlives target": {[]string{"a=1 b=>a", ".wh.a"}, "b=1"},
 	"names that are not UTF-8":  {[]string{"%41=1 caf\xe9=2 é->\xff%"}, "%41=1 caf\xe9=2 é->\xff%"},

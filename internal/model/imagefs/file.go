@@ -29,7 +29,7 @@ type File struct {
 	Size    int64
 	ModTime time.Time
 	Target  string
-	// Content is set for a regular file.
+	// Content is set unless the file is a directory or a whiteout. Only a regular file has Extents.
 	Content Content
 }
 
@@ -38,7 +38,7 @@ const modeWhiteout = fs.ModeDevice | fs.ModeCharDevice
 // IsWhiteout reports whether f hides its name in the base tree.
 func (f File) IsWhiteout() bool { return f.Mode.Type() == modeWhiteout }
 
-// Content locates the bytes of a regular file. It stays valid while any tree with its layer is in use.
+// Content identifies a file, and locates its bytes. It stays valid while any tree with its layer is in use.
 type Content struct {
 	// ID is equal for hard links, in all trees that have the file from the same layer, and on all hosts.
 	// Files with equal IDs differ only in Name. Only the files of published layers have IDs in several projects.

@@ -25,12 +25,15 @@ type span struct{ Start, Length uint32 }
 
 type record struct {
 	Name span // first, so that a search decodes nothing else
-	// Data is a directory's children, a symbolic link's target, or a regular file's Content.Layer.
+	// Data is a directory's children, or a symbolic link's target.
 	Data                             span
 	Mode, UserID, GroupID, LinkCount uint32
+	// Layer, Repetition and EntryIndex identify a file that is neither a directory nor a whiteout.
+	Layer                  span
+	Repetition, EntryIndex uint32
 	// FirstBlob is the position in the table of a regular file's first blobRecord, which the others follow.
-	FirstBlob, BlobOffset, EntryIndex uint32
-	Size, ModTime                     int64
+	FirstBlob, BlobOffset uint32
+	Size, ModTime         int64
 }
 
 type blobRecord struct {
@@ -79,9 +82,11 @@ func encodeIndex(root *inode, linkCounts map[*inode]uint32) Index {
 		case fs.ModeSymlink:
 			encoded.Data, encoded.Size = writer.addText(file.target), int64(len(file.target))
 		case 0:
-			layer := writer.addLayer(file.layer)
-			encoded.Data, encoded.Size, encoded.EntryIndex = layer.name, file.size, file.entryIndex
-			encoded.FirstBlob, encoded.BlobOffset = layer.firstBlob+file.blobIndex*uint32(blobRecordSize), file.blobOffset
+			encoded.Size, encoded.BlobOffset = file.size, file.blobOffset
+			encoded.FirstBlob = writer.addLayer(file.layer).firstBlob + file.blobIndex*uint32(blobRecordSize)
+		}
+		if file.layer != nil && !file.mode.IsDir() {
+			encoded.Layer, encoded.Repetition, encoded.EntryIndex = writer.addLayer(file.layer).name, file.layer.repetition, file.entryIndex
 		}
 		index, _ = binary.Append(index, byteOrder, &encoded)
 	}
@@ -151,12 +156,13 @@ func (i Index) describeFile(found record) File {
 		Name: string(i.getText(found.Name)), Mode: fs.FileMode(found.Mode), UserID: found.UserID, GroupID: found.GroupID,
 		LinkCount: found.LinkCount, Size: found.Size, ModTime: time.Unix(0, found.ModTime),
 	}
-	switch file.Mode.Type() {
-	case fs.ModeSymlink:
+	if file.Mode.Type() == fs.ModeSymlink {
 		file.Target = string(i.getText(found.Data))
-	case 0:
-		file.Content.Layer = string(i.getText(found.Data))
-		file.Content.ID = fmt.Sprintf("%s/%d/%d/%d:%d", file.Content.Layer, found.EntryIndex, found.LinkCount, found.UserID, found.GroupID)
+	}
+	if !file.Mode.IsDir() && !file.IsWhiteout() {
+		file.Content.Layer = string(i.getText(found.Layer))
+		file.Content.ID = fmt.Sprintf("%s/%d/%d/%d/%d:%d",
+			file.Content.Layer, found.Repetition, found.EntryIndex, found.LinkCount, found.UserID, found.GroupID)
 	}
 	return file
 }

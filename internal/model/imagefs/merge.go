@@ -31,10 +31,12 @@ type inode struct {
 	attributes
 	children map[string]child
 	target   string
+	// layer and entryIndex identify the entry that created the file.
+	layer      *layerContent
+	entryIndex uint32
 	// The remaining fields describe a regular file. Its content begins at blobOffset of layer.blobs[blobIndex].
-	size                              int64
-	layer                             *layerContent
-	entryIndex, blobIndex, blobOffset uint32
+	blobIndex, blobOffset uint32
+	size                  int64
 }
 
 type child struct {
@@ -46,6 +48,8 @@ type child struct {
 type layerContent struct {
 	name  string
 	blobs []artifact.Blob
+	// repetition counts the earlier occurrences of the layer in the image, whose files are distinct.
+	repetition uint32
 }
 
 func newDirectory() *inode {
@@ -75,8 +79,9 @@ func (n *inode) removeDevices() {
 
 // merger applies layers as the section "Applying Changesets" of the OCI image specification describes.
 type merger struct {
-	root        *inode
-	layerNumber int
+	root             *inode
+	layerNumber      int
+	occurrenceCounts map[string]uint32 // by the name of a layer
 	// The counters are sums over all layers. entryCount includes the parents that no layer lists.
 	entryCount, nameBytes, stepCount int
 	totalSize                        int64
@@ -186,11 +191,12 @@ type placement struct {
 
 func (m *merger) applyLayer(name string, layer *artifact.Layer, place placement) error {
 	m.layerNumber++
-	content := &layerContent{name: name, blobs: layer.Blobs}
+	content := &layerContent{name: name, blobs: layer.Blobs, repetition: m.occurrenceCounts[name]}
+	m.occurrenceCounts[name]++
 	var blobIndex int
 	var blobOffset int64
 	for index, entry := range layer.Entries {
-		file := &inode{attributes: convertAttributes(entry)}
+		file := &inode{attributes: convertAttributes(entry), layer: content, entryIndex: uint32(index)}
 		if place.owner != nil {
 			file.userID, file.groupID = place.owner.UserID, place.owner.GroupID
 		}
@@ -198,8 +204,7 @@ func (m *merger) applyLayer(name string, layer *artifact.Layer, place placement)
 		case artifact.TypeSymlink:
 			file.target = string(entry.Target)
 		case artifact.TypeFile:
-			file.size, file.layer, file.entryIndex = entry.Size, content, uint32(index)
-			file.blobIndex, file.blobOffset = uint32(blobIndex), uint32(blobOffset)
+			file.size, file.blobIndex, file.blobOffset = entry.Size, uint32(blobIndex), uint32(blobOffset)
 			for blobOffset += entry.Size; blobIndex < len(layer.Blobs) && blobOffset >= layer.Blobs[blobIndex].Size; blobIndex++ {
 				blobOffset -= layer.Blobs[blobIndex].Size
 			}

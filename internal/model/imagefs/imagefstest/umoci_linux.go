@@ -55,6 +55,8 @@ func RequireEqualToUmoci(t testing.TB, reader imagefs.Reader, root *imagefs.Root
 			content, err := os.ReadFile(path)
 			require.NoError(t, err)
 			require.Equal(t, artifact.ComputeDigest(content), artifact.ComputeDigest(ReadFile(t, reader, file)), name)
+		}
+		if !info.IsDir() {
 			require.EqualValues(t, status.Nlink, file.LinkCount, name)
 			if inodesByID[file.Content.ID] == 0 && idsByInode[status.Ino] == "" {
 				inodesByID[file.Content.ID], idsByInode[status.Ino] = status.Ino, file.Content.ID
