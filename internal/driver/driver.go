@@ -18,6 +18,9 @@ type Driver interface {
 	// is a valid file name.
 	CompatibilityClass() string
 
+	// CanRunImages reports whether a spec may have an Image.
+	CanRunImages() bool
+
 	// BuildSnapshot boots the app, waits until it is ready and quiescent, and sends
 	// the warm-up requests. It writes the snapshot to spec.OutputPath, with the app's
 	// memory only in the mode StartClone. A failure caused by the app is a *BuildError.

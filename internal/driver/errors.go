@@ -16,6 +16,8 @@ var (
 	// ErrNoCapacity means that the machine lacks the memory, processes or
 	// descriptors for another instance.
 	ErrNoCapacity = errors.New("host has no capacity for another instance")
+	// ErrImagesUnsupported is the error of a build or restore of an image unless Driver.CanRunImages.
+	ErrImagesUnsupported = errors.New("this host cannot run images, which need /dev/fuse and Linux 6.15")
 	// ErrRestoreFailed means that an instance ended before the app read a request.
 	ErrRestoreFailed = errors.New("restore failed")
 	// ErrInstanceExited is returned by Instance.Connect after the exit.

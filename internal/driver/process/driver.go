@@ -228,6 +228,9 @@ func (d *Driver) addGap(guarantee, cause, remedy string) {
 // CompatibilityClass implements driver.Driver.
 func (d *Driver) CompatibilityClass() string { return GetCompatibilityClass() }
 
+// CanRunImages implements driver.Driver.
+func (d *Driver) CanRunImages() bool { return d.pool.Load().CanRunImages() }
+
 // GetCompatibilityClass returns the class of every Driver of this build on this machine.
 func GetCompatibilityClass() string {
 	class := fmt.Sprintf("%s-s%d", image.LocalClass(), sandboxVersion)

@@ -16,8 +16,10 @@ import (
 	"cirrus.example/cirrus/internal/model/artifact"
 )
 
-// listWritableKernelFiles opens each file without writing to it. It omits those whose mode is 666 on every machine.
+// listWritableKernelFiles opens each file without writing to it. It omits those whose mode is 666 on every
+// machine, and the limits of the instance's own IPC namespace.
 const listWritableKernelFiles = `find /proc /sys -path '/proc/[0-9]*' -prune -o -type f -print 2> /dev/null | grep -v '/pressure/\|/ns_last_pid' |
+	grep -vE '^/proc/sys/(kernel/(shm|sem|msg|auto_msgmni)|fs/mqueue/)' |
 	while read -r path; do (: >> "$path") 2> /dev/null && echo "$path"; done; true`
 
 func TestRootOfAnImageIsConfined(t *testing.T) {
@@ -28,7 +30,7 @@ func TestRootOfAnImageIsConfined(t *testing.T) {
 	root := host.addImageOnBase(artifact.ImageConfig{}, setuidCopy,
 		// No mount or write may follow these.
 		member{Name: "proc", Linkname: "/../tmp"}, member{Name: "dev", Linkname: "/usr"}, member{Name: "sys", Content: "a file"},
-		member{Name: "etc/cirrus", Linkname: "/bin"}, member{Name: "etc/hosts", Linkname: "../../../etc/passwd"}, member{Name: "etc/hostname/child"})
+		member{Name: ".cirrus", Linkname: "/bin"}, member{Name: "etc/hosts", Linkname: "../../../etc/passwd"}, member{Name: "etc/hostname/child"})
 	host.forEachStart(driver.BuildSpec{Image: root}, func(app *instance) {
 		for script, expected := range map[string]string{
 			"id -u; grep -E '^(Cap|NoNewPrivs|Seccomp:)' /proc/self/status | cut -f2": `^0\n0{16}\n(0+4fb\n){3}0{16}\n1\n2$`,
@@ -36,14 +38,14 @@ func TestRootOfAnImageIsConfined(t *testing.T) {
 			"sort /proc/[0-9]*/comm":                                                  "^cirrus-init\nprobe\n(sh|sort)$",
 			"ls /proc/1/root/ /proc/1/cwd/; cat /proc/1/mem /proc/1/task/1/fd/0":      "^(.*Permission denied\n?){4} error",
 			"cd /../../.. && ls -d usr app; ls /dev/../.. | grep -c probe":            "^(.*No such file.*\n){2}1$",
-			"cut -d' ' -f5 /proc/self/mountinfo | sort | xargs": "^/ /dev /dev/pts /dev/shm /etc/cirrus " +
-				"/proc /proc/1/fd /proc/cpuinfo /proc/locks /proc/meminfo /proc/stat /sys$",
+			"cut -d' ' -f5 /proc/self/mountinfo | sort | xargs": "^/ /.cirrus /dev/full /dev/null /dev/pts /dev/shm /dev/tty /dev/urandom /dev/zero " +
+				"/proc /proc/1/environ /proc/1/fd /proc/cpuinfo /proc/locks /proc/meminfo /proc/stat /sys$",
 			"grep -c ^root /etc/passwd; grep -c localhost /etc/hosts": "^1\n1$",
 			listWritableKernelFiles:                                   "^(/proc/sys/kernel/pid_max)?$", // that of the sandbox
 			"chmod 444 /proc/net/tcp":                                 "not permitted",
 			"chown 0 /proc/net/tcp":                                   "not permitted",
 			"chmod 666 /dev/null /proc/self/fd/0":                     "^(.*Read-only file system\n?){2} error",
-			"touch /dev/file /sys/file /etc/cirrus/file":              "^(.*Read-only file system\n?){3} error",
+			"touch /sys/file /.cirrus/file /proc/1/fd/9":              "^(.*Read-only file system\n?){3} error",
 			"mknod /null c 1 3":                                       "not permitted",
 			"mount -t tmpfs tmpfs /run":                               "(?i)permission denied",
 			"mount -o remount,suid /":                                 "(?i)permission denied",
@@ -52,7 +54,7 @@ func TestRootOfAnImageIsConfined(t *testing.T) {
 			"ip link set lo mtu 1500":                                 "not permitted",
 			"su web -c '/setuid/grep Uid /proc/self/status'":          `^Uid:(\t33){4}$`,
 			"chown 65536 /probe":                                      "Invalid argument",
-			"head -c 300000000 /dev/zero > /file; rm /file":           "No space left|I/O error",
+			"head -c 450000000 /dev/zero > /file; rm /file":           "No space left|I/O error",
 		} {
 			assert.Regexp(t, expected, callApp(t, app, "/shell", script), script)
 		}
@@ -67,7 +69,7 @@ func TestRootOfAnImageIsConfined(t *testing.T) {
 			{[]any{unix.SYS_PTRACE}, unix.EPERM},
 			{[]any{unix.SYS_BPF}, unix.EPERM},
 			{[]any{unix.SYS_OPEN_BY_HANDLE_AT}, unix.EPERM},
-			{[]any{unix.SYS_SHMGET}, unix.ENOSYS},
+			{[]any{unix.SYS_MQ_OPEN}, unix.ENOSYS},
 			{[]any{unix.SYS_SOCKET, unix.AF_PACKET, unix.SOCK_DGRAM}, unix.EAFNOSUPPORT},
 			{[]any{unix.SYS_SOCKET, unix.AF_INET, unix.SOCK_RAW}, unix.EPROTONOSUPPORT},
 		} {

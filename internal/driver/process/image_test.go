@@ -60,7 +60,7 @@ func TestImageIsTheRoot(t *testing.T) {
 			"pwd -P":                               "/srv/data",
 			`echo "$HOME $PATH $PORT $NAME:$LANG"`: "/srv /bin 80 value:",
 			"ls /":                                 "bin\ndev\netc\nprobe\nproc\nroot\nrun\nsrv\nsys\ntmp",
-			"ls /etc":                              "cirrus\ngroup\nhostname\nhosts\npasswd\nresolv.conf",
+			"ls /etc":                              "group\nhostname\nhosts\npasswd\nresolv.conf",
 			"stat -c '%a %u %g' / /dev/shm":        "775 0 7\n1777 0 0",
 			"stat -c '%a %u %g %Y %h' first":       "4640 65535 34 2000 2",
 			"stat -c '%a %u %g %Y' .":              "2750 33 500 1000",
@@ -121,6 +121,51 @@ func TestImageCanLogThroughTheDescriptorsOfProcessOne(t *testing.T) {
 	app.Stop(testTimeout)
 	require.NoError(t, waitForExit(t, app))
 	require.Contains(t, output.String(), "kept\nreopened\n")
+}
+
+func TestRootOfAnImageCanChangeDevAndEtc(t *testing.T) {
+	t.Parallel()
+	host := startPrivilegedImageHost(t)
+	const script = `ln -s /tmp/log /dev/log && mkdir /dev/net && chmod -R g+w /etc && chown -R web /etc &&
+		echo 'options ndots:2' >> /etc/resolv.conf && exec /probe`
+	root := host.addImageOnBase(artifact.ImageConfig{}, member{Name: "dev/null", Content: "a file"}, member{Name: "dev/shm", Linkname: "/bin"})
+	host.forEachStart(driver.BuildSpec{Image: root, Command: []string{"sh", "-c", script}}, func(app *instance) {
+		assertOutputs(t, app, map[string]string{
+			"readlink /dev/log; ls /dev/net /dev/null/ 2> /dev/null; stat -c %F /dev/null /dev/shm": "/tmp/log\n/dev/net:\ncharacter special file\ndirectory",
+			"stat -c '%a %U' /etc/resolv.conf":                "664 web",
+			"grep -c 'nameserver\\|ndots:2' /etc/resolv.conf": "2",
+		})
+	})
+}
+
+func TestImageCanWriteThreeQuartersOfItsMemoryLimit(t *testing.T) {
+	t.Parallel()
+	host := startPrivilegedImageHost(t)
+	root := host.addImageOnBase(artifact.ImageConfig{})
+	spec := host.buildImageSnapshot(driver.BuildSpec{Image: root, StartMode: driver.StartBoot})
+	for memoryBytes, expected := range map[int64]string{128 << 20: "65536 65536", 512 << 20: "98304 98304", 2 << 30: "393216 393216"} {
+		spec.Limits.MemoryBytes = memoryBytes
+		assertOutputs(t, host.startInstance(spec), map[string]string{"stat -f -c '%b %c' /": expected}) // pages and inodes
+	}
+}
+
+func TestHardLinksOfAnImageHaveOneInodeNumber(t *testing.T) {
+	t.Parallel()
+	host := startImageHost(t)
+	root := host.addImageOnBase(artifact.ImageConfig{},
+		member{Name: "fifo", Typeflag: tar.TypeFifo}, member{Name: "fifo-link", Linkname: "fifo", Typeflag: tar.TypeLink},
+		member{Name: "symlink", Linkname: "probe"}, member{Name: "symlink-link", Linkname: "symlink", Typeflag: tar.TypeLink})
+	app := host.startInstance(host.buildImageSnapshot(driver.BuildSpec{Image: root, StartMode: driver.StartBoot}))
+	assertOutputs(t, app, map[string]string{"stat -c %i /fifo* /symlink* | uniq -c | awk '{ print $1 }'": "2\n2"})
+}
+
+func TestImageReadsTheEnvironmentOfProcessOne(t *testing.T) {
+	t.Parallel()
+	host := startImageHost(t)
+	root := host.addImageOnBase(artifact.ImageConfig{User: "web"})
+	host.forEachStart(driver.BuildSpec{Image: root, Environment: []string{"NAME=value"}}, func(app *instance) {
+		assertOutputs(t, app, map[string]string{"tr '\\0' '\\n' < /proc/1/environ | grep ^NAME": "NAME=value"})
+	})
 }
 
 func TestImageNeedsNothingButItsExecutable(t *testing.T) {
@@ -276,6 +321,7 @@ func TestImageRunsAsTheOnlyUserOfAnUnprivilegedHost(t *testing.T) {
 		assertOutputs(t, app, map[string]string{
 			"id -u; stat -c %u /new /bin/busybox": "1000\n1000\n1000",
 			"cat /root/secret":                    "textmore",
+			"kill -0 1 && echo permitted":         "permitted",
 			"head -c 3 /dev/urandom | wc -c":      "3",
 		})
 	})

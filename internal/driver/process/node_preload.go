@@ -7,12 +7,14 @@ import (
 	"os"
 	"slices"
 	"strings"
+
+	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
 )
 
 // The timer of V8's memory reducer is in the snapshot and expires during sleep, so every wake would
 // repeat a full collection (journal 373). NODE_OPTIONS refuses the flags that turn it off.
 const (
-	nodeDirectory = "/etc/cirrus/node"
+	nodeDirectory = rootfs.PlatformDirectory + "/node"
 	// nodeWrapperBody is loaded by a wrapper in PATH, which adds --no-memory-reducer to the
 	// command line. It hides those arguments, since some programs copy execArgv to NODE_OPTIONS.
 	nodeWrapperBody = `if (process.execArgv[0] === "--no-memory-reducer") process.execArgv.splice(0, 3);`

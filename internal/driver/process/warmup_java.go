@@ -14,6 +14,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox"
+	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 )
 
@@ -26,7 +27,7 @@ import (
 var javaAgent []byte
 
 const (
-	javaAgentPath     = "/etc/cirrus/warmup-agent.jar"
+	javaAgentPath     = rootfs.PlatformDirectory + "/warmup-agent.jar"
 	javaWarmupTimeout = 10 * time.Second
 
 	// The agent creates both files. It starts when the first is deleted, and deletes the second at its end.

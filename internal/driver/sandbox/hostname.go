@@ -31,7 +31,7 @@ func completeHostnames(names Hostnames) Hostnames {
 // Hostnames returns the sandbox's names.
 func (s *Sandbox) Hostnames() Hostnames { return s.hostnames }
 
-const hostnamePath, hostsPath = "/etc/hostname", "/etc/hosts"
+const hostnamePath, hostsPath, resolverPath = "/etc/hostname", "/etc/hosts", "/etc/resolv.conf"
 
 func (n Hostnames) formatFiles() map[string]string {
 	return map[string]string{
@@ -64,6 +64,9 @@ func (s *Sandbox) addMountHostFiles(program *syscallvm.Program) {
 func (s *Sandbox) addWriteHostFiles(program *syscallvm.Program) {
 	for path, contents := range s.hostnames.formatFiles() {
 		addWriteGeneratedFile(program, path, contents)
+	}
+	if proxy := s.pool.config.Proxy; proxy != nil {
+		addWriteGeneratedFile(program, resolverPath, string(proxy.FormatResolverFile()))
 	}
 }
 

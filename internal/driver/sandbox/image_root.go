@@ -3,7 +3,7 @@
 package sandbox
 
 import (
-	"errors"
+	"context"
 	"fmt"
 	"io/fs"
 	"slices"
@@ -14,26 +14,34 @@ import (
 	"cirrus.example/cirrus/internal/driver/sandbox/artifactfs"
 	"cirrus.example/cirrus/internal/driver/sandbox/resourceview"
 	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 	"cirrus.example/cirrus/internal/model/imagefs"
 )
 
 // A pooled sandbox starts in the host's generated root. For an image, the overlay that is otherwise the
-// app's directory gets mounts of that root's /proc, /sys, /dev and /etc/cirrus, and then becomes the root.
+// app's directory gets mounts of that root's boundDirectories and devices, and then becomes the root.
 
-var errImagesUnsupported = errors.New("this host cannot run images, which need /dev/fuse and Linux 6.15")
+// CanRunImages reports whether a Root may have an Image.
+func (p *Pool) CanRunImages() bool { return p.artifacts != nil && p.config.ImageReader != nil }
+
+var boundDirectories = []string{"/proc", resourceview.Directory, rootfs.TerminalDirectory, rootfs.PlatformDirectory}
 
 // listGeneratedImageFiles returns what replaces an image's own files, so that no mount or write follows a link of the image.
 func listGeneratedImageFiles() map[string]imagefs.File {
 	directory := imagefs.File{Mode: fs.ModeDir | 0o755, ModTime: rootfs.GeneratedTime}
 	file := imagefs.File{Mode: 0o644, ModTime: rootfs.GeneratedTime}
-	return map[string]imagefs.File{
-		"proc": directory, "sys": directory, "dev": directory, "etc": directory, "etc/cirrus": directory,
-		"etc/hostname": file, "etc/hosts": file,
-		"etc/resolv.conf": {
-			Mode: fs.ModeSymlink | 0o777, ModTime: rootfs.GeneratedTime, Target: rootfs.ResolverPath, Size: int64(len(rootfs.ResolverPath)),
-		},
+	files := map[string]imagefs.File{}
+	for _, path := range append([]string{"/dev", "/etc", rootfs.SharedMemoryDirectory}, boundDirectories...) {
+		files[path[1:]] = directory
 	}
+	for _, path := range append([]string{hostnamePath, hostsPath, resolverPath}, rootfs.Devices...) {
+		files[path[1:]] = file
+	}
+	for path, target := range rootfs.DeviceLinks {
+		files[path[1:]] = imagefs.File{Mode: fs.ModeSymlink | 0o777, ModTime: rootfs.GeneratedTime, Target: target, Size: int64(len(target))}
+	}
+	return files
 }
 
 func listImageTrees(root *imagefs.Root) []artifactfs.Tree {
@@ -80,17 +88,12 @@ func (s *Sandbox) addEnterImage(program *syscallvm.Program) {
 	addBind := func(source, target string) {
 		program.Call("mount "+target, unix.SYS_MOUNT, source, rootfs.AppDirectory+target, 0, unix.MS_BIND|unix.MS_REC, 0)
 	}
-	addBind(rootfs.ImageDeviceDirectory, "/dev")
 	addBind(temporaryDirectory, rootfs.SharedMemoryDirectory)
-	for _, path := range []string{"/proc", resourceview.Directory, rootfs.TerminalDirectory, rootfs.PlatformDirectory} {
+	for _, path := range slices.Concat(boundDirectories, rootfs.Devices) {
 		addBind(path, path)
 	}
-	addBind(rootfs.ImageDescriptorDirectory, "/proc/1/fd")
-	for _, path := range rootfs.Devices {
-		if slices.Contains(s.pool.config.BindPaths, path) { // The host could not create the device.
-			addBind(path, path)
-		}
-	}
+	addBind(rootfs.ImageInitDirectory+"/fd", "/proc/1/fd")
+	addBindSymlink(program, rootfs.ImageInitDirectory+"/environ", rootfs.AppDirectory+"/proc/1/environ")
 	program.Call("enter the image", unix.SYS_CHDIR, rootfs.AppDirectory)
 	// The host then sees the app's paths without a prefix, and ".." leads nowhere even without the chroot.
 	program.Call("move the image to /", unix.SYS_MOUNT, ".", "/", 0, unix.MS_MOVE, 0)
@@ -98,6 +101,27 @@ func (s *Sandbox) addEnterImage(program *syscallvm.Program) {
 	if s.spec.StartMethod != StartByRestore {
 		s.addWriteHostFiles(program)
 	}
+}
+
+// addBindSymlink mounts the symbolic link source itself, which mount would follow if it were given the path.
+func addBindSymlink(program *syscallvm.Program, source, target string) {
+	const descriptor = image.InheritedDescriptorLimit - 1 // above those that the stub has received
+	link := program.CallResult("open "+source, unix.SYS_OPEN, source, unix.O_PATH|unix.O_NOFOLLOW)
+	program.Call("duplicate a descriptor", unix.SYS_DUP3, link, descriptor, 0)
+	program.Call("mount "+target, unix.SYS_MOUNT, fmt.Sprint("/proc/self/fd/", descriptor), target, 0, unix.MS_BIND, 0)
+	addClose(program, link, descriptor)
+}
+
+// prepareForImage precedes the extraction of a restore's files. The IPC namespace is not
+// that of init, which needs none, and it ends with the app's last process.
+func (s *Sandbox) prepareForImage(ctx context.Context) error {
+	program := syscallvm.NewProgram()
+	program.Call("create an IPC namespace", unix.SYS_UNSHARE, unix.CLONE_NEWIPC)
+	// A change of a file's owner or mode copies the whole file, and entrypoints make those to large trees.
+	options := formatScratchOptions(max(ScratchBytes, s.spec.Limits.MemoryBytes/4*3))
+	program.Call("resize the scratch filesystem", unix.SYS_MOUNT, 0, rootfs.ScratchDirectory, 0, unix.MS_REMOUNT|scratchFlags, options)
+	_, err := s.channel.Run(ctx, program)
+	return err
 }
 
 // addBecomeImageUser applies the image's USER. Only user 0 keeps capabilities.

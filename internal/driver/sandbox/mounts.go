@@ -10,15 +10,22 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox/artifactfs"
 	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
 
 // ScratchBytes bounds the files that one sandbox writes, in all of its writable directories together.
+// An image with much memory may write more, but no checkpoint saves more.
 const ScratchBytes = 256 << 20
 
-const scratchInodes = 65536
+const scratchFlags = unix.MS_NOSUID | unix.MS_NODEV
+
+func formatScratchOptions(sizeBytes int64) string {
+	const bytesPerInode = 4096
+	return fmt.Sprintf("size=%d,nr_inodes=%d", sizeBytes, sizeBytes/bytesPerInode)
+}
 
 // maxTerminalCount bounds one sandbox's share of the machine's kernel.pty.max.
 const maxTerminalCount = 64
@@ -47,8 +54,7 @@ func addSetMountAttributes(program *syscallvm.Program, directory any, path strin
 // addMountScratch mounts a tmpfs and covers it with one of its subdirectories.
 // Its root remains reachable only as the stub's working directory.
 func addMountScratch(program *syscallvm.Program) {
-	options := fmt.Sprintf("size=%d,nr_inodes=%d", ScratchBytes, scratchInodes)
-	program.Call("mount the scratch filesystem", unix.SYS_MOUNT, "scratch", rootfs.ScratchDirectory, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, options)
+	program.Call("mount the scratch filesystem", unix.SYS_MOUNT, "scratch", rootfs.ScratchDirectory, "tmpfs", scratchFlags, formatScratchOptions(ScratchBytes))
 	program.Call("enter the scratch filesystem", unix.SYS_CHDIR, rootfs.ScratchDirectory)
 	for _, name := range []string{upperDirectory, workDirectory, temporaryDirectory} {
 		program.Call("create a scratch directory", unix.SYS_MKDIR, name, 0o755)
@@ -78,8 +84,8 @@ func (s *Sandbox) openLayers() (descriptors []int, err error) {
 	root := s.spec.Root
 	trees := []artifactfs.Tree{{Kind: artifactfs.DirectoryTree, Name: root.ArtifactDirectory}}
 	if root.Image != nil {
-		if s.pool.artifacts == nil || s.pool.config.ImageReader == nil {
-			return nil, errImagesUnsupported
+		if !s.pool.CanRunImages() {
+			return nil, driver.ErrImagesUnsupported
 		}
 		trees = listImageTrees(root.Image)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
 	"cirrus.example/cirrus/internal/driver/sandbox/egress"
+	"cirrus.example/cirrus/internal/driver/sandbox/seccomp"
 	"cirrus.example/cirrus/internal/driver/snapshot/guard"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
@@ -92,9 +93,16 @@ func (p *Pool) Create(ctx context.Context, spec Spec) (sandbox *Sandbox, err err
 
 func (s *Sandbox) applySpec(ctx context.Context, spec Spec) (err error) {
 	s.spec, s.hostnames = spec, completeHostnames(spec.Identity.Hostnames)
+	var unavailableCalls []uint32
+	if spec.Root.Image == nil {
+		unavailableCalls = seccomp.SystemVCalls
+	} else if err := s.prepareForImage(ctx); err != nil {
+		return err
+	}
 	s.guard, err = guard.Install(ctx, s.channel, guard.Config{
 		IsRestored: spec.StartMethod == StartByRestore, QueuesNewThreads: spec.QueuesNewThreads,
 		Machine: s.view, CoreCount: float64(s.cpuMillicores) / 1000,
+		RedirectsInitSignals: spec.Root.Image != nil, UnavailableCalls: unavailableCalls,
 	})
 	if err != nil {
 		return err

@@ -35,6 +35,9 @@ type Driver struct {
 // CompatibilityClass returns a name that depends on d.Class.
 func (d *Driver) CompatibilityClass() string { return "fake" + d.Class }
 
+// CanRunImages implements driver.Driver.
+func (d *Driver) CanRunImages() bool { return true }
+
 // BuildSnapshot writes spec.Environment, spec.Secrets and a checksum that covers the class and the key.
 func (d *Driver) BuildSnapshot(_ context.Context, spec driver.BuildSpec) error {
 	d.BuildCount.Add(1)

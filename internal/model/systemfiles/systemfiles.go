@@ -24,7 +24,7 @@ var ConfigurationPatterns = []string{
 
 // generatedPaths have content that the sandbox creates.
 var generatedPaths = []string{
-	"/dev", "/proc", "/sys", "/etc/cirrus", "/etc/group", "/etc/hostname", "/etc/hosts", "/etc/localtime", "/etc/nsswitch.conf", "/etc/passwd", "/etc/resolv.conf",
+	"/dev", "/proc", "/sys", "/.cirrus", "/etc/group", "/etc/hostname", "/etc/hosts", "/etc/localtime", "/etc/nsswitch.conf", "/etc/passwd", "/etc/resolv.conf",
 }
 
 // IsSupplied reports whether an instance can have the absolute path, as a supplied file or a directory that contains one.

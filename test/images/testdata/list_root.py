@@ -8,7 +8,7 @@ import sys
 from collections.abc import Iterator
 
 # The platform supplies these, and the test puts this program in /app.
-REPLACED_PATHS = {"proc", "sys", "dev", "tmp", "app", "etc/cirrus", "etc/hosts", "etc/hostname", "etc/resolv.conf"}
+REPLACED_PATHS = {"proc", "sys", "dev", "tmp", "app", ".cirrus", "etc/hosts", "etc/hostname", "etc/resolv.conf"}
 
 
 def describe_files(root: str, directory: str) -> Iterator[str]:

@@ -83,9 +83,7 @@ func newResolver(hostPath, sandboxPath string) (*resolver, error) {
 
 // FormatResolverFile returns the contents of a sandbox's /etc/resolv.conf.
 func (p *Proxy) FormatResolverFile() []byte {
-	p.resolver.mutex.Lock()
-	defer p.resolver.mutex.Unlock()
-	return p.resolver.config.formatSandboxFile()
+	return p.resolver.readConfig().formatSandboxFile()
 }
 
 // readConfig returns the current configuration, or the previous one if the file is unreadable.

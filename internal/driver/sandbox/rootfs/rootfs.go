@@ -27,20 +27,18 @@ const (
 	AppDirectory      = "/app"
 	ScratchDirectory  = "/tmp"
 	TerminalDirectory = "/dev/pts"
-	// PlatformDirectory has the files that Cirrus provides, also to an image.
-	PlatformDirectory = "/etc/cirrus"
+	// PlatformDirectory has the files that Cirrus provides, also to an image. It is outside
+	// /etc, where a read-only mount would fail an entrypoint's recursive chmod or chown.
+	PlatformDirectory = "/.cirrus"
 	// ResolverPath is the target of /etc/resolv.conf. A mount of the file itself would miss its replacement.
 	ResolverPath = PlatformDirectory + "/resolv.conf"
-	// ImageDeviceDirectory is the /dev of an image, in which SharedMemoryDirectory is a mount point instead of a link.
-	ImageDeviceDirectory  = imagePrefix + "/dev"
+	// SharedMemoryDirectory is a link to ScratchDirectory, and in an image a mount of it.
 	SharedMemoryDirectory = "/dev/shm"
-	// ImageDescriptorDirectory covers /proc/1/fd, which the app cannot open. Images log through it,
-	// since their command is process 1 in a container. It links to the descriptors of the command.
-	ImageDescriptorDirectory = imagePrefix + "/fd"
-	Hostname                 = "cirrus"
+	// ImageInitDirectory has fd and environ, which link to those of the command. They cover
+	// the closed entries of /proc/1, since an image's command is process 1 in a container.
+	ImageInitDirectory = "/.image"
+	Hostname           = "cirrus"
 )
-
-const imagePrefix = "/.image"
 
 // Devices are the host's devices that a sandbox has.
 var Devices = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/urandom", "/dev/tty"}
@@ -53,13 +51,17 @@ var generatedFiles = map[string][]byte{
 	"/etc/nsswitch.conf": []byte("passwd: files\ngroup: files\nhosts: files dns\n"),
 }
 
+// DeviceLinks maps the symbolic links in /dev to their targets.
+var DeviceLinks = map[string]string{
+	"/dev/fd":     "/proc/self/fd",
+	"/dev/ptmx":   "pts/ptmx",
+	"/dev/stdin":  "/proc/self/fd/0",
+	"/dev/stdout": "/proc/self/fd/1",
+	"/dev/stderr": "/proc/self/fd/2",
+	"/dev/random": "urandom", // the same generator since Linux 5.6
+}
+
 var symlinks = map[string]string{
-	"/dev/fd":             "/proc/self/fd",
-	"/dev/ptmx":           "pts/ptmx",
-	"/dev/stdin":          "/proc/self/fd/0",
-	"/dev/stdout":         "/proc/self/fd/1",
-	"/dev/stderr":         "/proc/self/fd/2",
-	"/dev/random":         "urandom", // the same generator since Linux 5.6
 	"/etc/resolv.conf":    ResolverPath,
 	SharedMemoryDirectory: ScratchDirectory,
 	"/var/tmp":            ScratchDirectory,
@@ -95,9 +97,8 @@ func Build(directory string, extraFiles map[string][]byte) (bindPaths []string, 
 		}
 	}
 	for _, path := range Devices {
-		if !root.copyDevice(path, path) || !root.copyDevice(path, imagePrefix+path) {
+		if !root.copyDevice(path) {
 			root.addFile(path, nil, GeneratedTime)
-			root.addFile(imagePrefix+path, nil, GeneratedTime)
 			bindPaths = append(bindPaths, path)
 		}
 	}
@@ -124,15 +125,13 @@ func Build(directory string, extraFiles map[string][]byte) (bindPaths []string, 
 	}
 	for path, target := range symlinks {
 		root.addSymlink(path, target)
-		if filepath.Dir(path) == "/dev" && path != SharedMemoryDirectory {
-			root.addSymlink(imagePrefix+path, target)
-		}
 	}
-	for descriptor := range unix.Stderr + 1 {
-		root.addSymlink(fmt.Sprint(ImageDescriptorDirectory, "/", descriptor), fmt.Sprintf("/proc/%d/fd/%d", image.RootPID, descriptor))
+	for path, target := range DeviceLinks {
+		root.addSymlink(path, target)
 	}
-	root.addDirectory(imagePrefix + SharedMemoryDirectory)
-	root.addDirectory(imagePrefix + TerminalDirectory)
+	for _, name := range []string{"fd/0", "fd/1", "fd/2", "environ"} {
+		root.addSymlink(ImageInitDirectory+"/"+name, fmt.Sprintf("/proc/%d/%s", image.RootPID, name))
+	}
 	root.removeStaleEntries("/")
 	if root.err != nil {
 		return nil, fmt.Errorf("build the sandbox root in %s: %w", directory, root.err)
@@ -211,12 +210,12 @@ func (b *builder) addSymlink(path, target string) {
 	}
 }
 
-// copyDevice creates a node at path for the host's device at source, which saves a mount in
+// copyDevice creates a node for the host's device at path, which saves a mount in
 // every sandbox. It returns false without CAP_MKNOD, or on a nodev filesystem.
-func (b *builder) copyDevice(source, path string) bool {
+func (b *builder) copyDevice(path string) bool {
 	location, existing := b.prepareEntry(path, unix.S_IFCHR)
 	var status unix.Stat_t
-	if unix.Stat(source, &status) != nil {
+	if unix.Stat(path, &status) != nil {
 		return false
 	}
 	if existing == nil || existing.Rdev != status.Rdev {

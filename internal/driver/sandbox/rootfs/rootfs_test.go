@@ -53,13 +53,13 @@ func describeTree(t *testing.T, directory string) map[string]string {
 
 func TestRebuildEqualsFirstBuild(t *testing.T) {
 	directory, outsideDirectory := filepath.Join(t.TempDir(), "root"), t.TempDir()
-	files := map[string][]byte{"/etc/cirrus/script": []byte("#!/bin/sh\n")}
+	files := map[string][]byte{"/.cirrus/script": []byte("#!/bin/sh\n")}
 	_, err := Build(directory, files)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(outsideDirectory+"/file", []byte("outside"), 0o600))
 	expected, expectedOutside := describeTree(t, directory), describeTree(t, outsideDirectory)
 
-	for path, target := range map[string]string{"/etc/cirrus": outsideDirectory, "/etc/group": outsideDirectory + "/file", "/run": "/other", "/stale": outsideDirectory} {
+	for path, target := range map[string]string{"/.cirrus": outsideDirectory, "/etc/group": outsideDirectory + "/file", "/run": "/other", "/stale": outsideDirectory} {
 		require.NoError(t, os.RemoveAll(directory+path))
 		require.NoError(t, os.Symlink(target, directory+path))
 	}

@@ -39,11 +39,16 @@ var forbiddenCalls = []uint32{
 
 // unavailableCalls create kernel objects that a snapshot cannot hold, or that
 // would outlive the sandbox. They fail with ENOSYS, on which runtimes fall back
-// to other interfaces. Sandboxes can share one IPC namespace because none can use it.
+// to other interfaces.
 var unavailableCalls = []uint32{
 	unix.SYS_IO_URING_SETUP, unix.SYS_IO_URING_ENTER, unix.SYS_IO_URING_REGISTER, unix.SYS_IO_SETUP,
 	unix.SYS_ADD_KEY, unix.SYS_KEYCTL, unix.SYS_REQUEST_KEY, unix.SYS_MEMFD_SECRET, unix.SYS_CACHESTAT,
 	unix.SYS_MQ_OPEN, unix.SYS_MQ_UNLINK,
+}
+
+// SystemVCalls pass this filter, which a slot installs before it knows its apps. The
+// sandboxes without an IPC namespace of their own share one, so their guard must refuse these calls.
+var SystemVCalls = []uint32{
 	unix.SYS_MSGGET, unix.SYS_MSGCTL, unix.SYS_MSGRCV, unix.SYS_MSGSND,
 	unix.SYS_SEMGET, unix.SYS_SEMCTL, unix.SYS_SEMOP, unix.SYS_SEMTIMEDOP,
 	unix.SYS_SHMGET, unix.SYS_SHMCTL, unix.SYS_SHMAT,

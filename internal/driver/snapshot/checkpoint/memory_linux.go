@@ -86,8 +86,6 @@ func describeArea(area *procfs.Area) (image.Mapping, error) {
 	case area.IsVDSO():
 		mapping.Kind = image.MappingKernel
 		return mapping, nil
-	case strings.HasPrefix(area.Path, "/SYSV"):
-		return mapping, newUnsupportedError("System V shared memory")
 	case strings.HasPrefix(area.Path, "/[aio]"), area.File.Inode != 0 && !strings.HasPrefix(area.Path, "/") && !strings.HasPrefix(area.Path, "[anon_shmem:"):
 		return mapping, newUnsupportedError("memory shared with the kernel")
 	case area.Shared:

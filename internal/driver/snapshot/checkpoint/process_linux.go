@@ -88,7 +88,7 @@ func (s *saver) saveProcess(p *process) error {
 	}
 	// Timers precede signals, so that an expiry between the two is not lost.
 	for _, step := range []func(*process) error{
-		s.saveClocks, s.saveLastPID, s.saveAttributes, (*process).saveMemoryAttributes, s.saveLimits,
+		s.saveClocks, s.saveLastPID, s.saveAttributes, (*process).checkSystemVObjects, (*process).saveMemoryAttributes, s.saveLimits,
 		(*process).saveLayout, s.saveThreads, (*process).saveThreadPolicies, (*process).saveCPUTimes, s.countWaitingThreads,
 		s.saveRemainingTimes, s.saveTimers, (*process).saveSignals,
 	} {

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
 
@@ -62,6 +63,35 @@ func (s *saver) checkScheduling(status *procfs.Fields, stat *procfs.Stat) error 
 	}
 	if affinity := status.GetAll(affinityKey); !slices.Equal(affinity, s.initStatus.GetAll(affinityKey)) {
 		return newUnsupportedError("a thread with the CPU affinity %s", affinity)
+	}
+	return nil
+}
+
+// checkSystemVObjects rejects every object in the app's IPC namespace, also one that no process has attached.
+func (p *process) checkSystemVObjects() error {
+	if p.PID != image.RootPID {
+		return nil
+	}
+	const sharedMemoryInfo, semaphoreInfo, messageInfo = 14, 19, 12 // SHM_INFO, SEM_INFO and MSG_INFO
+	for _, kind := range []struct {
+		name       string
+		number     int
+		arguments  []uint64
+		countIndex int // of used_ids, semusz or msgpool
+	}{
+		{"System V shared memory", unix.SYS_SHMCTL, []uint64{0, sharedMemoryInfo, outputAddress}, 0},
+		{"a System V semaphore set", unix.SYS_SEMCTL, []uint64{0, 0, semaphoreInfo, outputAddress}, 7},
+		{"a System V message queue", unix.SYS_MSGCTL, []uint64{0, messageInfo, outputAddress}, 0},
+	} {
+		var fields [8]int32
+		switch err := p.queryKernel(p.threads[0], &fields, kind.number, kind.arguments...); {
+		case errors.Is(err, unix.ENOSYS): // The app cannot have made the call either.
+			return nil
+		case err != nil:
+			return err
+		case fields[kind.countIndex] > 0:
+			return newUnsupportedError("%s", kind.name)
+		}
 	}
 	return nil
 }

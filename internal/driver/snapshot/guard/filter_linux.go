@@ -40,6 +40,9 @@ func listRules(config Config) []rule {
 		{unix.SYS_EXIT_GROUP, firstArgumentOffset, isFailure}, {unix.SYS_EXIT, firstArgumentOffset, isFailure},
 		{number: unix.SYS_SCHED_GETAFFINITY}, {number: unix.SYS_SYSINFO},
 	}
+	if config.RedirectsInitSignals {
+		rules = append(rules, rule{unix.SYS_KILL, firstArgumentOffset, []bpf.JumpIf{{Val: image.InitPID}}})
+	}
 	if !config.IsRestored {
 		return append(rules, matchAdvice(discardingAdvice)) // only for reserveGaps
 	}
@@ -58,14 +61,18 @@ func listRules(config Config) []rule {
 
 // MayReport reports whether the system call with number can wait for a guard. None of those awaits input or a timer.
 func MayReport(number uint64) bool {
-	rules := listRules(Config{IsRestored: true, QueuesNewThreads: true})
+	rules := listRules(Config{IsRestored: true, QueuesNewThreads: true, RedirectsInitSignals: true})
 	return slices.ContainsFunc(rules, func(r rule) bool { return uint64(r.number) == number })
 }
 
 // assembleFilter returns a filter that reports the calls that match rules, except those of the stub's code.
-func assembleFilter(rules []rule) ([]byte, error) {
+func assembleFilter(rules []rule, unavailableCalls []uint32) ([]byte, error) {
 	allow := bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW}
 	instructions := []bpf.Instruction{bpf.LoadAbsolute{Off: numberOffset, Size: 4}}
+	for _, number := range unavailableCalls {
+		instructions = append(instructions,
+			bpf.JumpIf{Val: number, SkipFalse: 1}, bpf.RetConstant{Val: unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS)})
+	}
 	matchJumps := map[int]bpf.JumpIf{} // by the index of their instruction
 	addMatchJump := func(test bpf.JumpIf) {
 		matchJumps[len(instructions)] = test

@@ -58,12 +58,16 @@ type Config struct {
 	Machine Machine
 	// CoreCount is the app's CPU limit, which also limits the guard.
 	CoreCount float64
+	// RedirectsInitSignals delivers the signals that the app sends to process 1 to its root process.
+	RedirectsInitSignals bool
+	// UnavailableCalls are the numbers of system calls that fail with ENOSYS.
+	UnavailableCalls []uint32
 }
 
 // Install adds the filter to a stub that has no_new_privs or CAP_SYS_ADMIN, and
 // starts a goroutine that serves it.
 func Install(ctx context.Context, channel *syscallvm.Channel, config Config) (*Guard, error) {
-	filter, err := assembleFilter(listRules(config))
+	filter, err := assembleFilter(listRules(config), config.UnavailableCalls)
 	if err != nil {
 		return nil, err
 	}
@@ -160,6 +164,10 @@ func (g *Guard) serveNextCall(listener uintptr) (events int16) {
 	}
 	if call.number == unix.SYS_CLONE || call.number == unix.SYS_CLONE3 {
 		_ = call.sendResponse(response{flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}) // fails if the thread was killed
+		return events
+	}
+	if call.number == unix.SYS_KILL {
+		call.redirectInitSignal()
 		return events
 	}
 	if call.isMachineQuery() {
