@@ -40,7 +40,7 @@ The checkpoint and the Java warm-up used init's root, and now use the app's. Ima
 | Generated entries in the private tree | Chosen. A directory of the image keeps its attributes, and a link or file in its place is replaced |
 | `/tmp` as the scratch directory, as in the prototype | Rejected. Images have files in `/tmp`, and some use it as `WORKDIR`. The scratch directory is `/dev/shm` instead |
 | Read-only mounts of `/etc/hosts` and `/etc/hostname` | Landed first, and replaced: entrypoints append to `/etc/hosts`. A boot now writes them into the overlay |
-| A mount of `/etc/resolv.conf` | Rejected. The host replaces that file by a rename, which a mount would miss. It is a link into `/etc/cirrus` |
+| A mount of `/etc/resolv.conf` | Rejected. The host replaces that file by a rename, which a mount would miss. It was a link into the platform's directory, until [1804](1804-container-conventions.md) |
 
 The host adds a clone's name to `/etc/hosts`, inside an `os.Root`. The stub could not: it still has its capabilities then, and would follow a link that the app had left.
 

@@ -186,6 +186,23 @@ func TestAnotherControllerFinishesInterruptedDeploy(t *testing.T) {
 	}
 }
 
+func TestDeployFailsIfAReplicaCanNeverRunTheRevision(t *testing.T) {
+	var code atomic.Uint32
+	c := startCluster(t, clusterOptions{hostCount: 3, hooks: controllertest.Hooks{OnReplicate: func(*controllertest.Host) error {
+		return connect.NewError(connect.Code(code.Load()), errors.New("this host cannot run images"))
+	}}})
+	code.Store(uint32(connect.CodeInternal))
+	c.deployApp("web", "one")
+	c.waitForReplicas("web", 3)
+	require.Equal(t, "r2", c.deployApp("web", "two"), "another failure of a copy is tolerated")
+
+	code.Store(uint32(connect.CodeUnimplemented))
+	_, err := c.api.DeployDirectory(t.Context(), writeApp(t, "three"), newDeployRequest("web"), nil)
+	require.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(err))
+	require.Regexp(t, `host-\d: this host cannot run images`, err.Error())
+	require.Equal(t, "r2", c.getService("web").Service.Revision)
+}
+
 func TestAcknowledgementWaitsUntilSilentHostIsFenced(t *testing.T) {
 	c := startCluster(t, clusterOptions{hostCount: 3})
 	c.deployApp("web", "one")

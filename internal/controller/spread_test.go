@@ -18,10 +18,11 @@ import (
 func TestDeployCopiesItsSnapshotToTheHoldersOfItsSpread(t *testing.T) {
 	const holderName = "host-3"
 	var copyCount atomic.Int64
-	c := startCluster(t, clusterOptions{hostCount: 4, hooks: controllertest.Hooks{OnReplicate: func(host *controllertest.Host) {
+	c := startCluster(t, clusterOptions{hostCount: 4, hooks: controllertest.Hooks{OnReplicate: func(host *controllertest.Host) error {
 		if host.Config.Name == holderName {
 			copyCount.Add(1)
 		}
+		return nil
 	}}})
 	c.deployApp("web", "one")
 	require.NoError(t, c.hosts[3].WaitUntilReady(t.Context()))

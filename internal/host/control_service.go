@@ -17,6 +17,7 @@ import (
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	hostv1 "cirrus.example/cirrus/api/host/v1"
+	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/host/logs"
 	"cirrus.example/cirrus/internal/host/provision"
 	"cirrus.example/cirrus/internal/host/snapshots"
@@ -97,10 +98,16 @@ func (s *controlService) prepareSnapshot(ctx context.Context, request snapshotRe
 		filesRequest.ShutdownTimeout = build.ShutdownTimeout.AsDuration()
 	}
 	files, err := s.provisioner.Acquire(ctx, filesRequest)
-	if provision.IsDiskFull(err) {
-		err = connect.NewError(connect.CodeResourceExhausted, err)
+	if err == nil && files.Artifact.Root != nil && !s.driver.CanRunImages() { // It has copied another host's snapshot.
+		files.Release()
+		err = driver.ErrImagesUnsupported
 	}
-	if err != nil {
+	switch {
+	case provision.IsDiskFull(err):
+		return nil, connect.NewError(connect.CodeResourceExhausted, err)
+	case errors.Is(err, driver.ErrImagesUnsupported):
+		return nil, connect.NewError(connect.CodeUnimplemented, driver.ErrImagesUnsupported)
+	case err != nil:
 		return nil, err
 	}
 	defer files.Release()

@@ -163,3 +163,17 @@ func TestUnusableImageChangesNothing(t *testing.T) {
 	require.Equal(t, "r1", cluster.GetStatus(t, "web").Service.Revision)
 	require.Equal(t, http.StatusOK, cluster.Get(t, "web", "/info").Status)
 }
+
+func TestHostsWithoutFUSERefuseTheDeployOfAnImage(t *testing.T) {
+	prepareImages(t)
+	wrapper := filepath.Join(t.TempDir(), "cirrus")
+	const script = "#!/bin/sh\nexec unshare --mount sh -c 'mount --bind /dev/null /dev/fuse && exec \"$@\"' sh %s \"$@\"\n"
+	writeFile(t, wrapper, fmt.Sprintf(script, harness.BuildProgram(t, "cmd/cirrus")))
+	require.NoError(t, os.Chmod(wrapper, 0o755))
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 2, Executable: wrapper})
+	cluster.RunCommand(t, "deploy", "web", harness.BuildTestApp(t), "--", "./testapp")
+	_, err := cluster.TryCommand("deploy", "web", "--image", saveImage(t, "static"))
+	require.ErrorContains(t, err, "cannot run images, which need /dev/fuse and Linux 6.15; an operator must upgrade or drain it")
+	require.Equal(t, "r1", cluster.GetStatus(t, "web").Service.Revision)
+	require.Equal(t, http.StatusOK, cluster.Get(t, "web", "/info").Status)
+}

@@ -94,8 +94,8 @@ func buildImages(t *testing.T) {
 	areImagesBuilt = true
 }
 
-// startCluster also builds the images localhost/base, python, nginx and static, which runBuildah can then push.
-func startCluster(t *testing.T, arguments ...string) *harness.Cluster {
+// prepareImages builds the images localhost/base, python, nginx and static, which runBuildah can then push.
+func prepareImages(t *testing.T) {
 	t.Parallel()
 	harness.SkipInShortTier(t)
 	if os.Geteuid() != 0 {
@@ -104,6 +104,10 @@ func startCluster(t *testing.T, arguments ...string) *harness.Cluster {
 	sandboxtest.SkipWithoutArtifactFilesystem(t)
 	buildOnce.Do(func() { buildImages(t) })
 	require.True(t, areImagesBuilt, "another test has failed to build the images")
+}
+
+func startCluster(t *testing.T, arguments ...string) *harness.Cluster {
+	prepareImages(t)
 	return harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1, Arguments: arguments})
 }
 

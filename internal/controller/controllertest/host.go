@@ -39,8 +39,8 @@ type Hooks struct {
 	OnShard func(host *Host, shard *clusterv1.ShardRecord)
 	OnBuild func(ctx context.Context, request *hostv1.BuildSnapshotRequest) (*hostv1.BuildFailure, error)
 	OnApply func(ctx context.Context) error
-	// OnReplicate runs for each snapshot that host is asked to copy.
-	OnReplicate func(host *Host)
+	// OnReplicate runs for each snapshot that host is asked to copy, and returns the error of that call.
+	OnReplicate func(host *Host) error
 	// OnListFailedRebuilds returns the error of that call.
 	OnListFailedRebuilds func() error
 	// DescribeStart returns the start decision of a build.
@@ -153,12 +153,13 @@ func (h *Host) BuildSnapshot(ctx context.Context, request *connect.Request[hostv
 	return connect.NewResponse(response), err
 }
 
-// ReplicateSnapshot succeeds.
+// ReplicateSnapshot calls Hooks.OnReplicate.
 func (h *Host) ReplicateSnapshot(context.Context, *connect.Request[hostv1.ReplicateSnapshotRequest]) (*connect.Response[hostv1.ReplicateSnapshotResponse], error) {
+	var err error
 	if h.hooks.OnReplicate != nil {
-		h.hooks.OnReplicate(h)
+		err = h.hooks.OnReplicate(h)
 	}
-	return connect.NewResponse(&hostv1.ReplicateSnapshotResponse{}), nil
+	return connect.NewResponse(&hostv1.ReplicateSnapshotResponse{}), err
 }
 
 // ApplyRecord calls Hooks.OnApply, and then applies the record.

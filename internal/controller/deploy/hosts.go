@@ -60,7 +60,7 @@ func (d *Deployer) prepareSnapshot(ctx context.Context, a *attempt, revision uin
 		if err == nil {
 			start = result.start
 			if !start.GetIsOutdated() {
-				d.replicateSnapshot(ctx, request, result.builder)
+				err = d.replicateSnapshot(ctx, request, result.builder)
 			}
 		} else if errors.Is(err, errNoReplica) && !slices.ContainsFunc(d.config.Store.Nodes.List(), isEligibleHost) {
 			return rpcerror.NewFailedPrecondition("the cluster has no host in service; an operator must start or join one, or cancel a drain (see cirrus nodes)")
@@ -120,6 +120,9 @@ func (d *Deployer) buildOnAnyReplica(ctx context.Context, request *hostv1.BuildS
 		if err == nil {
 			return &buildResult{replica, response.Msg.Start}, convertBuildFailure(response.Msg.Failure)
 		}
+		if refusal := convertRefusal(replica, err); refusal != nil {
+			return nil, refusal
+		}
 		if failures = errors.Join(failures, err); connect.CodeOf(err) == connect.CodeResourceExhausted {
 			code = connect.CodeResourceExhausted
 		}
@@ -128,6 +131,15 @@ func (d *Deployer) buildOnAnyReplica(ctx context.Context, request *hostv1.BuildS
 		failures = errNoReplica
 	}
 	return nil, rpcerror.New(code, "no host could build the snapshot: %w", failures)
+}
+
+// convertRefusal returns nil unless err means that host can never run the revision, whose requests would fail there.
+func convertRefusal(host *hostv1.Peer, err error) error {
+	refusal, isRPCError := errors.AsType[*connect.Error](err)
+	if !isRPCError || refusal.Code() != connect.CodeUnimplemented {
+		return nil
+	}
+	return rpcerror.NewFailedPrecondition("%s: %s; an operator must upgrade or drain it", host.Name, refusal.Message())
 }
 
 func convertBuildFailure(failure *hostv1.BuildFailure) error {

@@ -41,8 +41,9 @@ func (d *Deployer) startArtifactPrefetch(ctx context.Context, request *hostv1.Pr
 	}
 }
 
-// replicateSnapshot tolerates failures: a host that lacks a snapshot fetches or rebuilds it.
-func (d *Deployer) replicateSnapshot(ctx context.Context, build *hostv1.BuildSnapshotRequest, builder *hostv1.Peer) {
+// replicateSnapshot returns only an error of convertRefusal: any other host that lacks a snapshot fetches or rebuilds it.
+func (d *Deployer) replicateSnapshot(ctx context.Context, build *hostv1.BuildSnapshotRequest, builder *hostv1.Peer) (refusal error) {
+	var refusalOnce sync.Once
 	targets := excludePeer(d.listPreparedHosts(build.ServiceKey), builder.Name)
 	distributeCopies(builder, targets, func(source, target *hostv1.Peer) error {
 		request := &hostv1.ReplicateSnapshotRequest{
@@ -55,8 +56,12 @@ func (d *Deployer) replicateSnapshot(ctx context.Context, build *hostv1.BuildSna
 		if err != nil {
 			slog.Warn("cannot copy a snapshot to a host", "service", build.ServiceKey, "error", err)
 		}
+		if converted := convertRefusal(target, err); converted != nil {
+			refusalOnce.Do(func() { refusal = converted })
+		}
 		return err
 	})
+	return refusal
 }
 
 // distributeCopies calls copySnapshot once for each target. A target that has succeeded becomes a

@@ -85,6 +85,7 @@ type HostServiceClient interface {
 	// neither this host nor a source has it, the host boots the app, takes the
 	// snapshot and verifies one restore. An app that fails is a response with
 	// `failure` set. An RPC error means that this host failed and another may succeed.
+	// UNIMPLEMENTED, also from ReplicateSnapshot, means that it can never run the revision, and fails the deploy.
 	BuildSnapshot(context.Context, *connect.Request[v1.BuildSnapshotRequest]) (*connect.Response[v1.BuildSnapshotResponse], error)
 	// ReplicateSnapshot makes the artifact and the snapshot durable on this host
 	// by copying. A host of another compatibility class builds its own snapshot.
@@ -265,6 +266,7 @@ type HostServiceHandler interface {
 	// neither this host nor a source has it, the host boots the app, takes the
 	// snapshot and verifies one restore. An app that fails is a response with
 	// `failure` set. An RPC error means that this host failed and another may succeed.
+	// UNIMPLEMENTED, also from ReplicateSnapshot, means that it can never run the revision, and fails the deploy.
 	BuildSnapshot(context.Context, *connect.Request[v1.BuildSnapshotRequest]) (*connect.Response[v1.BuildSnapshotResponse], error)
 	// ReplicateSnapshot makes the artifact and the snapshot durable on this host
 	// by copying. A host of another compatibility class builds its own snapshot.
