@@ -22,11 +22,15 @@ import (
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/model/naming"
 	"cirrus.example/cirrus/internal/model/retention"
+	"cirrus.example/cirrus/internal/util/quota"
 )
 
 const (
 	defaultMetricsPeriod = time.Hour
 	maxMetricsStep       = 24 * time.Hour
+	// A scrape allocates about 45 KB for each active service, so a project has at most maxProjectScrapeCount open ones.
+	maxProjectScrapeCount = 4
+	scrapeWriteTimeout    = time.Minute
 )
 
 // GetMetrics returns the recent history of a service without waking it.
@@ -136,10 +140,18 @@ func (s *Server) serveScrape(w http.ResponseWriter, r *http.Request) {
 		_ = connect.NewErrorWriter().Write(w, r, err)
 		return
 	}
-	s.writeScrape(w, r, identitiesByHost)
+	s.writeScrape(w, r, project, identitiesByHost)
 }
 
-func (s *Server) writeScrape(w http.ResponseWriter, r *http.Request, identitiesByHost map[string][]string) {
+func (s *Server) writeScrape(w http.ResponseWriter, r *http.Request, project string, identitiesByHost map[string][]string) {
+	var charge quota.Charge
+	if !charge.TryAcquire(&s.openScrapes, project, maxProjectScrapeCount) {
+		err := rpcerror.New(connect.CodeResourceExhausted, "project %q has the maximum of %d open scrapes", project, maxProjectScrapeCount)
+		_ = connect.NewErrorWriter().Write(w, r, err)
+		return
+	}
+	defer charge.Release()
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(scrapeWriteTimeout)) // A stalled reader releases its charge.
 	totals, unreachable := queryHosts(r.Context(), s.Hosts, slices.Collect(maps.Keys(identitiesByHost)),
 		func(ctx context.Context, host string, client hostpool.Client) (*telemetryv1.ReadTotalsResponse, error) {
 			return getMessage(client.ReadTotals(ctx, connect.NewRequest(&telemetryv1.ReadTotalsRequest{ServiceIdentities: identitiesByHost[host]})))

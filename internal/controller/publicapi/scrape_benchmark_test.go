@@ -104,7 +104,8 @@ func BenchmarkScrape(b *testing.B) {
 
 	scrapeProject := func(b *testing.B, size int) {
 		request, response := httptest.NewRequestWithContext(b.Context(), http.MethodGet, "/v1/metrics", nil), httptest.NewRecorder()
-		server.writeScrape(response, request, server.groupServicesByHost(fmt.Sprint("project-", size)))
+		project := fmt.Sprint("project-", size)
+		server.writeScrape(response, request, project, server.groupServicesByHost(project))
 		b.StopTimer()
 		defer b.StartTimer()
 		require.Equal(b, size, bytes.Count(response.Body.Bytes(), []byte("\ncirrus_service_crashes_total{")))

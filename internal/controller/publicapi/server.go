@@ -25,6 +25,7 @@ import (
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/controller/usage"
 	"cirrus.example/cirrus/internal/model/naming"
+	"cirrus.example/cirrus/internal/util/quota"
 )
 
 const (
@@ -51,6 +52,9 @@ type Server struct {
 	// PublicScheme and PublicPort appear in the URLs of services. Zero is the scheme's default port.
 	PublicScheme string
 	PublicPort   int
+
+	// openScrapes counts by project.
+	openScrapes quota.Counter
 }
 
 // Register adds the API to mux.
