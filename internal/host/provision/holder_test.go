@@ -22,6 +22,8 @@ func TestSnapshotOfASpreadDoesNotWaitForItsArtifact(t *testing.T) {
 		return hasBegun
 	}, time.Minute, time.Millisecond)
 	require.Eventually(t, func() bool { return holder.verifySnapshot(testRequest.SnapshotKey) == nil }, time.Minute, time.Millisecond)
+	_, err := holder.waitForSnapshot(t.Context(), testRequest) // The download continues after its file has appeared.
+	require.NoError(t, err)
 
 	cluster.areControllersDown.Store(false)
 	require.Eventually(t, func() bool { return holder.PrefetchArtifact(t.Context(), "web", testRequest.ArtifactDigest) == nil }, time.Minute, time.Millisecond)
