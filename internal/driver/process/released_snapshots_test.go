@@ -26,7 +26,7 @@ func TestSnapshotsOfEarlierReleasesHaveAnotherClass(t *testing.T) {
 
 // An image stores its restore program, which runs on the stub of whichever release has the same class.
 func TestSandboxVersionCoversWhatAStoredProgramDependsOn(t *testing.T) {
-	digestByVersion := map[int]string{5: "723f5435ca65a9ff", 6: "fbe5e1e5924756b6", 7: "fbe5e1e5924756b6", 8: "fbe5e1e5924756b6"}
+	digestByVersion := map[int]string{5: "723f5435ca65a9ff", 6: "fbe5e1e5924756b6", 7: "fbe5e1e5924756b6", 8: "3749f6f59bc25916"}
 	stub, err := syscallvm.OpenExecutable()
 	require.NoError(t, err)
 	defer stub.Close()

@@ -84,6 +84,7 @@ type sandbox struct {
 	target  *restore.Target
 	pager   *pager.Pager
 	memory  *pager.Memory
+	source  *image.Image // of a restore
 	output  *os.File
 	sockets []int // unconnected, in the sandbox's network namespace
 	stop    func()
@@ -196,7 +197,7 @@ func (s *sandbox) prepareRestore(source *image.Image, options restore.Options) f
 	listener, err := s.channel.Run(s.ctx, p)
 	require.NoError(s.tb, err)
 	options.OpenSocket = func(int) (int, error) { return listener[0], nil }
-	s.target = restore.NewTarget(s.channel)
+	s.source, s.target = source, restore.NewTarget(s.channel)
 	return func() (err error) {
 		if s.memory, err = restore.OpenMemory(s.pager, source, options.Mode, func() { _ = unix.Kill(s.pid, unix.SIGKILL) }); err != nil {
 			return err

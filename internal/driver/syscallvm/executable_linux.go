@@ -58,8 +58,13 @@ func generatePayload() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	interpreter := generateInterpreter()
+	if len(interpreter) > SyscallAddress-ReservedStart || len(startupCode) > serveAddress-startupAddress {
+		return nil, fmt.Errorf("the interpreter (%d bytes) or the startup program (%d bytes) exceeds its address range",
+			len(interpreter), len(startupCode))
+	}
 	payload := make([]byte, serveAddress-ReservedStart)
-	copy(payload, generateInterpreter())
+	copy(payload, interpreter)
 	copy(payload[SyscallAddress-ReservedStart:], []byte{0x0f, 0x05, 0x0f, 0x0b}) // syscall; ud2
 	copy(payload[startupAddress-ReservedStart:], startupCode)
 	return append(payload, serveCode...), nil

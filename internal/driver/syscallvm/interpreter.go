@@ -97,6 +97,7 @@ func generateInterpreter() []byte {
 	c.emitOpcodeJump(ifEqual, opDecrement, "decrement")
 	c.emitOpcodeJump(ifEqual, opAdd, "add")
 	c.emitOpcodeJump(ifEqual, opCopy, "copy")
+	c.emitOpcodeJump(ifEqual, opTimeUntil, "time until")
 	c.emitOpcodeJump(ifEqual, opSignalReturn, "signal return")
 	c.emit(0x48, 0x89, 0xf8) // mov rax, rdi (opFail)
 
@@ -126,6 +127,24 @@ func generateInterpreter() []byte {
 	c.bindLabel("copy")
 	c.emit(0x48, 0x89, 0xd1) // mov rcx, rdx
 	c.emit(0xf3, 0xa4)       // rep movsb
+	c.emitJump(always, "next")
+
+	c.bindLabel("time until")
+	c.emit(0x4c, 0x8b, 0x06)           // mov r8, [rsi]
+	c.emit(0x48, 0x8b, 0x46, 0x08)     // mov rax, [rsi+8]
+	c.emit(0x48, 0x2b, 0x47, 0x08)     // sub rax, [rdi+8]
+	c.emit(0x73, 0x09)                 // jnc over the next two instructions
+	c.emitImmediate32(1e9, 0x48, 0x05) // add rax, 1e9
+	c.emit(0x49, 0xff, 0xc8)           // dec r8
+	c.emit(0x4c, 0x2b, 0x07)           // sub r8, [rdi]
+	c.emit(0x79, 0x05)                 // jns over the next two instructions
+	c.emit(0x45, 0x31, 0xc0)           // xor r8d, r8d
+	c.emit(0x31, 0xc0)                 // xor eax, eax
+	c.emit(0x89, 0xd1)                 // mov ecx, edx
+	c.emit(0x31, 0xd2)                 // xor edx, edx
+	c.emit(0xf7, 0xf1)                 // div ecx
+	c.emit(0x4c, 0x89, 0x07)           // mov [rdi], r8
+	c.emit(0x48, 0x89, 0x47, 0x08)     // mov [rdi+8], rax
 	c.emitJump(always, "next")
 
 	c.bindLabel("decrement")

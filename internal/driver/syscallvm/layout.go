@@ -34,7 +34,7 @@ const (
 )
 
 const (
-	startupAddress = ReservedStart + 0x200 // follows the interpreter
+	startupAddress = ReservedStart + 0x280 // follows the interpreter
 	serveAddress   = ReservedStart + 0x400 // the loop that receives commands
 
 	controlVariable = ReservedStart + 0x1000 // int32: the control descriptor
@@ -75,6 +75,7 @@ const (
 	opDecrement                  // atomically decrement *argument 0; jump unless it is 0
 	opAdd                        // *argument 0 = argument 1 + argument 2
 	opCopy                       // memcpy(argument 0, argument 1, argument 2)
+	opTimeUntil                  // *argument 0 = max(*argument 1 - *argument 0, 0), with its fraction divided by argument 2
 	opSignalReturn               // rt_sigreturn with the ucontext at argument 0
 	opFail                       // fail with result argument 0
 )

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
+	"time"
 )
 
 // Program is a list of instructions for the stub, with their data.
@@ -146,6 +147,12 @@ func (p *Program) StoreSum(address Value, left, right any) {
 // Copy copies size bytes from the address source to the address destination.
 func (p *Program) Copy(destination, source, size any) {
 	p.appendInstruction("copy", opCopy, 0, Value{}, destination, source, size)
+}
+
+// SubtractFromDeadline replaces the struct timespec at address with the time from it until the one at deadline, or
+// with zero. The fraction of the result is a count of unit.
+func (p *Program) SubtractFromDeadline(address, deadline Value, unit time.Duration) {
+	p.appendInstruction("subtract from a deadline", opTimeUntil, 0, Value{}, address, deadline, unit.Nanoseconds())
 }
 
 // SignalReturn leaves the interpreter: rt_sigreturn loads the thread's

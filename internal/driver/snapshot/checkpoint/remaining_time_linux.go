@@ -1,35 +1,113 @@
 package checkpoint
 
 import (
+	"slices"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 )
 
-const maxTimeoutSeconds = 1 << 32 // A longer wait, as of `sleep infinity`, never ends.
+const maxTimeoutSeconds = 1<<32 - 1 // A longer wait, as of `sleep infinity`, never ends.
 
-// saveRemainingTimes finds the remaining time that the kernel has written for each interrupted
-// relative wait. An app that continues with that value would not count the time asleep.
+// saveRemainingTimes finds the deadline of each interrupted sleep, select and ppoll, so that it counts the time asleep.
 func (s *saver) saveRemainingTimes(p *process) error {
 	const nanosecondsPerMicrosecond = 1000
 	for index := range p.Threads {
-		thread := &p.Threads[index]
-		output := image.RemainingTime{Address: p.locateRemainingTime(&thread.Registers), HasMicroseconds: thread.Registers.Orig_rax == unix.SYS_SELECT}
-		remaining, isValid := p.readDuration(output.Address)
-		if !isValid || remaining.Sec > maxTimeoutSeconds {
+		registers, wait := &p.Threads[index].Registers, &p.Threads[index].RemainingTime
+		if wait.IsSleep { // saveContinuedSleep has found the deadline.
+			wait.Address = locateRemainingTime(registers)
 			continue
 		}
-		if output.HasMicroseconds {
+		address := locateRemainingTime(registers)
+		remaining, isValid := p.readDuration(address)
+		if !isValid {
+			address = 0
+			if remaining, isValid = p.readSleepDuration(registers); !isValid {
+				continue
+			}
+		}
+		*wait = image.RemainingTime{Address: address, HasMicroseconds: registers.Orig_rax == unix.SYS_SELECT, IsSleep: isSleep(registers)}
+		if wait.HasMicroseconds {
 			remaining.Nsec *= nanosecondsPerMicrosecond
 		}
-		output.Deadline = image.TimerSetting{0, 0, remaining.Sec, remaining.Nsec}
-		thread.RemainingTime = output
-		s.relativeTimers = append(s.relativeTimers, relativeTimer{&thread.RemainingTime.Deadline, &s.state.Monotonic, s.stopTime})
+		wait.Deadline = image.TimerSetting{0, 0, min(remaining.Sec, maxTimeoutSeconds), remaining.Nsec}
+		s.relativeTimers = append(s.relativeTimers, relativeTimer{&wait.Deadline, &s.state.Monotonic, s.stopTime})
 	}
 	return nil
+}
+
+// isSleep reports whether an interrupted call waits only for a duration of elapsed time, or for a signal.
+func isSleep(registers *image.Registers) bool {
+	isRelative := classifyTimeout(registers) == timeoutRelative
+	switch registers.Orig_rax {
+	case unix.SYS_CLOCK_NANOSLEEP:
+		return isRelative && isElapsedTimeClock(registers.Rdi)
+	case unix.SYS_POLL:
+		return isRelative && uint32(registers.Rsi) == 0
+	}
+	return isRelative && registers.Orig_rax == unix.SYS_NANOSLEEP
+}
+
+func isElapsedTimeClock(clockID uint64) bool {
+	return slices.Contains([]uint64{unix.CLOCK_REALTIME, unix.CLOCK_MONOTONIC, unix.CLOCK_BOOTTIME, unix.CLOCK_TAI}, clockID)
+}
+
+// readSleepDuration returns the whole duration of an interrupted sleep. The kernel does not tell how much
+// of it has passed unless the call has a remainder, and a sleep may end late but not early.
+func (p *process) readSleepDuration(registers *image.Registers) (duration unix.Timespec, isValid bool) {
+	switch {
+	case !isSleep(registers):
+		return duration, false
+	case registers.Orig_rax == unix.SYS_POLL:
+		return unix.NsecToTimespec(int64(int32(registers.Rdx)) * int64(time.Millisecond)), true
+	case registers.Orig_rax == unix.SYS_NANOSLEEP:
+		return p.readDuration(registers.Rdi)
+	}
+	return p.readDuration(registers.Rdx)
+}
+
+// isInContinuedSleep reports whether a thread has stopped in the wait with which the restore program continues a sleep.
+func isInContinuedSleep(registers *unix.PtraceRegs) bool {
+	return isReserved(registers.Rip) && isReserved(registers.R8) &&
+		registers.Orig_rax == unix.SYS_RT_SIGTIMEDWAIT && unix.Errno(-registers.Rax) == unix.EINTR
+}
+
+// saveContinuedSleep replaces the state of the restore program in thread with that of the app in its interrupted sleep.
+func (p *process) saveContinuedSleep(thread *image.Thread) error {
+	var sleep plan.ContinuedSleep
+	if err := p.readValue(thread.Registers.R8, &sleep); err != nil {
+		return err
+	}
+	err := plan.DecodeContext(p.readValue, sleep.ContextAddress, thread)
+	thread.Registers.Orig_rax, thread.Registers.Rax = sleep.Number, ^uint64(restartBlock-1)
+	thread.RemainingTime = image.RemainingTime{IsSleep: true, Deadline: image.TimerSetting{0, 0, sleep.Deadline.Sec, sleep.Deadline.Nsec}}
+	return err
+}
+
+// identifyRestartedCall replaces the number of restart_syscall, in which a thread waits
+// after an earlier stop, with that of the original call, if the arguments tell it.
+func (p *process) identifyRestartedCall(r *image.Registers) {
+	const futexWaitBitset, futexFlags, minAddress = 9, 0x180, 1 << 16
+	if r.Orig_rax != unix.SYS_RESTART_SYSCALL {
+		return
+	}
+	isDuration := func(address uint64) bool { _, isValid := p.readDuration(address); return isValid }
+	isFutexCommand := r.Rsi&^futexFlags == futexWait || r.Rsi&^futexFlags == futexWaitBitset
+	var futexWord uint32
+	switch {
+	case isElapsedTimeClock(r.Rdi) && r.Rsi == 0 && isDuration(r.Rdx):
+		r.Orig_rax = unix.SYS_CLOCK_NANOSLEEP
+	case isDuration(r.Rdi) && isDuration(r.Rsi):
+		r.Orig_rax = unix.SYS_NANOSLEEP
+	case isFutexCommand && isDuration(r.R10) && p.readValue(r.Rdi, &futexWord) == nil && futexWord == uint32(r.Rdx):
+		r.Orig_rax = unix.SYS_FUTEX
+	case r.Rdi == 0 && r.Rsi == 0, !isFutexCommand && r.Rsi < minAddress:
+		r.Orig_rax = unix.SYS_POLL
+	}
 }
 
 func (p *process) readDuration(address uint64) (duration unix.Timespec, isValid bool) {
@@ -38,34 +116,21 @@ func (p *process) readDuration(address uint64) (duration unix.Timespec, isValid 
 }
 
 // locateRemainingTime returns the address of the remaining time of an interrupted call, or 0.
-func (p *process) locateRemainingTime(registers *image.Registers) uint64 {
+func locateRemainingTime(registers *image.Registers) uint64 {
 	if classifyTimeout(registers) != timeoutRelative {
 		return 0
 	}
-	clockID := registers.Rdi
-	isElapsedTimeClock := clockID == unix.CLOCK_REALTIME || clockID == unix.CLOCK_MONOTONIC || clockID == unix.CLOCK_BOOTTIME
 	switch registers.Orig_rax {
 	case unix.SYS_NANOSLEEP:
 		return registers.Rsi
 	case unix.SYS_CLOCK_NANOSLEEP:
-		if isElapsedTimeClock {
+		if isElapsedTimeClock(registers.Rdi) {
 			return registers.R10
 		}
 	case unix.SYS_SELECT, unix.SYS_PSELECT6:
 		return registers.R8
 	case unix.SYS_PPOLL:
 		return registers.Rdx
-	case unix.SYS_RESTART_SYSCALL:
-		// After an earlier stop, only the arguments tell the call. Where a sleep has
-		// the pointer to its request or its result, poll and futex have small integers.
-		request, result := registers.Rdi, registers.Rsi
-		if isElapsedTimeClock && registers.Rsi == 0 {
-			request, result = registers.Rdx, registers.R10
-		}
-		requested, isRequestValid := p.readDuration(request)
-		if remaining, isValid := p.readDuration(result); isRequestValid && isValid && remaining.Sec <= requested.Sec {
-			return result
-		}
 	}
 	return 0
 }
@@ -94,7 +159,7 @@ func (p *process) shortenTimeouts(pause time.Duration) {
 		// Unlike p.memory, these calls leave a read-only timeout unchanged.
 		var timeout unix.Timespec
 		local := []unix.Iovec{{Base: (*byte)(unsafe.Pointer(&timeout)), Len: uint64(unsafe.Sizeof(timeout))}}
-		remote := []unix.RemoteIovec{{Base: uintptr(p.locateRemainingTime(&registers)), Len: int(local[0].Len)}}
+		remote := []unix.RemoteIovec{{Base: uintptr(locateRemainingTime(&registers)), Len: int(local[0].Len)}}
 		if _, err := unix.ProcessVMReadv(p.hostPID, local, remote, 0); err != nil || timeout.Sec > maxTimeoutSeconds {
 			continue
 		}

@@ -45,7 +45,7 @@ func (p *process) saveSignals() (err error) {
 	}
 	for index := range p.Threads {
 		p.Threads[index].InterruptingSignals = p.computeInterruptingSignals(&p.Threads[index])
-		resolveInterruptedSyscall(&p.Threads[index].Registers, p.findPendingHandler(&p.Threads[index]))
+		resolveInterruptedSyscall(&p.Threads[index], p.findPendingHandler(&p.Threads[index]))
 	}
 	return p.status.Err()
 }
@@ -84,16 +84,16 @@ func canRunHandler(thread *image.Thread, action *image.SignalAction) bool {
 
 // computeInterruptingSignals must precede the resolveInterruptedSyscall of thread.
 func (p *process) computeInterruptingSignals(thread *image.Thread) (signals uint64) {
-	isRepeated := func(handler *image.SignalAction) bool {
-		registers := thread.Registers
-		resolveInterruptedSyscall(&registers, handler)
-		return registers.Rip != thread.Registers.Rip
+	isInterrupted := func(handler *image.SignalAction) bool {
+		resolved := *thread
+		resolveInterruptedSyscall(&resolved, handler)
+		return unix.Errno(-resolved.Registers.Rax) == unix.EINTR
 	}
-	if !isRepeated(p.findPendingHandler(thread)) {
+	if !wasBlocked(&thread.Registers) || isInterrupted(p.findPendingHandler(thread)) {
 		return 0
 	}
 	for index := range p.SignalActions {
-		if action := &p.SignalActions[index]; canRunHandler(thread, action) && !isRepeated(action) {
+		if action := &p.SignalActions[index]; canRunHandler(thread, action) && isInterrupted(action) {
 			signals |= 1 << (action.Signal - 1)
 		}
 	}

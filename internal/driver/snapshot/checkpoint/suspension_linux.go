@@ -14,6 +14,10 @@ import (
 
 var reservedRange = image.Range{Start: syscallvm.ReservedStart, End: syscallvm.ReservedEnd}
 
+func isReserved(address uint64) bool {
+	return reservedRange.Overlaps(image.Range{Start: address, End: address + 1})
+}
+
 // Suspension makes Save write an image that is valid for one restore. If Save fails before
 // Commit, the app continues as after SIGSTOP and SIGCONT. After any error other than
 // that of CheckAbort or a TransientError, it cannot be saved again.
@@ -62,7 +66,7 @@ func (s *saver) checkAbortAt(position uint64) error {
 func (s *saver) checkRestoreComplete() error {
 	for _, p := range s.processes {
 		for _, thread := range p.threads {
-			if address := thread.Registers.Rip; reservedRange.Overlaps(image.Range{Start: address, End: address + 1}) {
+			if isReserved(thread.Registers.Rip) && !isInContinuedSleep(&thread.Registers) {
 				return &TransientError{errors.New("a thread still executes the restore program")}
 			}
 		}

@@ -92,6 +92,10 @@ func (s *saver) saveThread(p *process, traced *tracee.Thread, thread *image.Thre
 		p.queryKernel(traced, &thread.ClearTIDAddress, unix.SYS_PRCTL, unix.PR_GET_TID_ADDRESS, outputAddress),
 		p.queryKernel(traced, &deathSignal, unix.SYS_PRCTL, unix.PR_GET_PDEATHSIG, outputAddress))
 	thread.ParentDeathSignal = int(deathSignal)
+	if err == nil && isInContinuedSleep(&traced.Registers) {
+		return p.saveContinuedSleep(thread)
+	}
+	p.identifyRestartedCall(&thread.Registers)
 	return err
 }
 

@@ -13,6 +13,8 @@ import (
 // The results with which the kernel marks a system call that it may restart (ERESTART*).
 const restartIfFlagged, restartAlways, restartIfNoHandler, restartBlock = 512, 513, 514, 516
 
+const futexCommandMask, futexWait = 0x7f, 0
+
 type timeoutKind uint8
 
 const (
@@ -29,7 +31,6 @@ func wasBlocked(registers *image.Registers) bool {
 
 // classifyTimeout returns the kind of timeout of an interrupted system call.
 func classifyTimeout(registers *image.Registers) timeoutKind {
-	const futexCommandMask, futexWait = 0x7f, 0
 	kind, hasTimeout := timeoutRelative, false
 	switch registers.Orig_rax {
 	case unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT:
@@ -157,21 +158,34 @@ func (p *process) listAwaitedDescriptors(registers *image.Registers) (numbers []
 	return numbers
 }
 
-// resolveInterruptedSyscall does what the kernel would do on the return from the
-// stop: it rewinds to the syscall instruction, or makes the call fail with EINTR
-// if a handler is about to run. A wait with a relative timeout always fails with
-// EINTR, so that the app computes the timeout again and counts the time asleep.
-func resolveInterruptedSyscall(registers *image.Registers, handler *image.SignalAction) {
+// resolveInterruptedSyscall does what the kernel would do on the return from the stop: it rewinds to the syscall
+// instruction, or makes the call fail with EINTR if a handler is about to run. A wait with a relative timeout
+// is repeated only if it reads the remaining time from memory. Of the others:
+//
+//   - A sleep gets the result 0, with which the restore program waits for its deadline.
+//   - A futex wait gets a spurious wake-up, which futex(2) permits. The app then computes the timeout again.
+//   - A poll of descriptors fails with EINTR for the same purpose, since the kernel does not tell its deadline.
+//   - epoll_wait, sigtimedwait and calls on a socket with a timeout fail with EINTR, as they do after any stop.
+func resolveInterruptedSyscall(thread *image.Thread, handler *image.SignalAction) {
 	const flagRestart = 0x10000000 // SA_RESTART
+	registers := &thread.Registers
 	if !wasBlocked(registers) {
 		return
 	}
-	restart := handler == nil && classifyTimeout(registers) != timeoutRelative
+	isRelative := classifyTimeout(registers) == timeoutRelative
+	restart := handler == nil && !isRelative
 	switch unix.Errno(-registers.Rax) {
 	case restartAlways:
 		restart = true
 	case restartIfFlagged:
 		restart = handler == nil || handler.Flags&flagRestart != 0
+	case restartIfNoHandler:
+		restart = handler == nil
+	case restartBlock:
+		if handler == nil && isRelative && (thread.RemainingTime.IsSleep || registers.Orig_rax == unix.SYS_FUTEX) {
+			registers.Rax = 0
+			return
+		}
 	case unix.EINTR:
 		// Only the stop interrupted these calls, and the app must not observe it.
 		restart = restart && slices.Contains([]uint64{unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT, unix.SYS_EPOLL_PWAIT2, unix.SYS_RT_SIGTIMEDWAIT}, registers.Orig_rax)

@@ -18,7 +18,7 @@ import (
 // Version identifies the file format together with the stub's instruction set
 // and the conventions between a restore and the stored program. A change to any
 // of them needs a new version.
-const Version = 5
+const Version = 6
 
 var magic = [8]byte{'C', 'I', 'R', 'R', 'U', 'S', 'I', 'M'}
 

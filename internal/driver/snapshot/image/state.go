@@ -142,15 +142,18 @@ type Thread struct {
 	RseqSignature     uint32
 	TimerSlack        uint64 // in nanoseconds
 	RemainingTime     RemainingTime
-	// InterruptingSignals is the set of signals whose handlers make the call that Registers repeat fail with EINTR.
+	// InterruptingSignals is the set of signals whose handlers make the saved call fail with EINTR.
 	InterruptingSignals uint64
 }
 
-// RemainingTime is the output of an interrupted wait, which a restore sets to the time until Deadline.
+// RemainingTime is the timeout of an interrupted relative wait.
 type RemainingTime struct {
-	Address         uint64 // of a struct timespec or timeval, or 0
+	Address         uint64 // of the struct timespec or timeval that a restore sets to the time until Deadline, or 0
 	HasMicroseconds bool
-	Deadline        TimerSetting // on CLOCK_MONOTONIC
+	// IsSleep means that the wait has no event but its Deadline and signals. If the result in
+	// Registers is 0, the restore program waits for either before it enters the app.
+	IsSleep  bool
+	Deadline TimerSetting // on CLOCK_MONOTONIC
 }
 
 // Registers has the fields of unix.PtraceRegs on amd64, so the two convert.

@@ -95,7 +95,6 @@ type compiler struct {
 	unlinkedInodes map[int]int  // inode index -> staging descriptor
 	usedIDs        map[int]bool // of processes, groups, sessions and threads
 	threadTrees    map[*image.Process]*threadTree
-	remainingTimes map[*image.Thread]syscallvm.Value
 	hasTaskFiles   bool // see image.File.BelongsToTask
 	stages         image.Stages
 	stageByPID     map[int]int
@@ -110,8 +109,7 @@ func Compile(state *image.State, mode Mode) *syscallvm.Program {
 		Program: syscallvm.NewProgram(), state: state, mode: mode, descriptors: AssignDescriptors(&summary),
 		children: map[int][]*image.Process{}, entryPoints: map[*image.Process]syscallvm.Value{},
 		watched: map[int]bool{}, unlinkedInodes: map[int]int{}, usedIDs: map[int]bool{},
-		remainingTimes: map[*image.Thread]syscallvm.Value{},
-		threadTrees:    map[*image.Process]*threadTree{}, stages: summary.Stages, stageByPID: state.AssignResumeStages(),
+		threadTrees: map[*image.Process]*threadTree{}, stages: summary.Stages, stageByPID: state.AssignResumeStages(),
 	}
 	for index := range state.Processes {
 		process := &state.Processes[index]

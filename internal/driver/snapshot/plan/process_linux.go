@@ -79,7 +79,6 @@ func (c *compiler) compileProcess(process *image.Process) {
 	c.startThread(threads, 0)
 	c.restoreMemory(process)
 	c.restoreLayout(process)
-	c.computeRemainingTimes(process)
 	c.restoreDescriptors(process)
 	c.passGate(c.descriptors.WrittenGate, progress.isWrittenTierLoaded)
 	c.restoreTimers(process)
@@ -118,7 +117,6 @@ func (c *compiler) finishThread(process *image.Process, index int, progress proc
 		if index == 0 {
 			c.passGate(c.descriptors.Gate, progress.isLoaded)
 			c.applyPatches(process.PID)
-			c.storeRemainingTimes(process)
 		} else if slices.ContainsFunc(partitions[index], func(step prefaultStep) bool { return step.kind == readImage }) {
 			c.waitForFlag(progress.isLoaded, futexPrivate)
 		}

@@ -1,0 +1,132 @@
+"""Blocks one thread in each call with a relative timeout. "/check" reports the results, or "blocked".
+The argument names the generator of those reports."""
+import ctypes
+import errno
+import os
+import signal
+import socket
+import struct
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from checks import call_kernel, libc, serve_checks
+
+HOUR = 3600
+NANOSLEEP, CLOCK_NANOSLEEP, POLL, SELECT, PSELECT, PPOLL, FUTEX = 35, 230, 7, 23, 270, 271, 202
+EPOLL_WAIT, SIGTIMEDWAIT, RECVFROM, RESTART_SYSCALL = 232, 128, 45, 219
+Duration = ctypes.c_long * 2
+
+
+class Wait(threading.Thread):
+    def __init__(self, number: int, *arguments: object) -> None:
+        super().__init__()
+        self.number, self.arguments, self.result = number, arguments, "blocked"
+        self.start()
+        self.get_result()
+
+    def run(self) -> None:
+        rounding_upward, math = 0x800, ctypes.CDLL("libm.so.6")
+        math.fesetround(rounding_upward)
+        mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR2]) | {signal.SIGUSR2}
+        result = call_kernel(self.number, *self.arguments)
+        while self.number == FUTEX and result == 0:  # a spurious wake-up
+            result = call_kernel(self.number, *self.arguments)
+        is_intact = (math.fegetround(), signal.pthread_sigmask(signal.SIG_BLOCK, [])) == (rounding_upward, mask)
+        self.result = errno.errorcode.get(-result, str(result)) if is_intact else "changed thread state"
+
+    def is_blocked(self) -> bool:
+        try:
+            fields = Path(f"/proc/self/task/{self.native_id}/syscall").read_text().split()
+        except OSError:
+            return False
+        if fields[0] == str(FUTEX):  # It may be that of the interpreter's lock.
+            return self.number == FUTEX and fields[1] == hex(ctypes.addressof(futex_word))
+        return fields[0] in map(str, (self.number, RESTART_SYSCALL, SIGTIMEDWAIT))
+
+    def get_result(self) -> str:
+        while self.is_alive() and not self.is_blocked():
+            time.sleep(0.001)
+        return self.result
+
+
+def start_timed_waits(seconds: int) -> dict[str, Wait]:
+    shared, remainder = Duration(seconds), Duration()
+    return {
+        "nanosleep": Wait(NANOSLEEP, Duration(seconds), remainder),
+        "nanosleep in place": Wait(NANOSLEEP, shared, shared),
+        "clock_nanosleep": Wait(CLOCK_NANOSLEEP, time.CLOCK_BOOTTIME, 0, Duration(seconds), Duration()),
+        "clock_nanosleep without remainder": Wait(CLOCK_NANOSLEEP, time.CLOCK_REALTIME, 0, Duration(seconds), 0),
+        "poll without descriptors": Wait(POLL, 0, 0, seconds * 1000),
+        "select": Wait(SELECT, 0, 0, 0, 0, Duration(seconds)),
+        "pselect6": Wait(PSELECT, 0, 0, 0, 0, Duration(seconds), 0),
+        "ppoll": Wait(PPOLL, create_poll_entry(), 1, Duration(seconds), 0, 0),
+    }
+
+
+def create_poll_entry() -> ctypes.Array[ctypes.c_char]:
+    return ctypes.create_string_buffer(struct.pack("ihh", idle_socket.fileno(), 1, 0))
+
+
+def format_results(waits: dict[str, Wait]) -> str:
+    return "\n".join(f"{name}: {wait.get_result()}" for name, wait in waits.items())
+
+
+def report_repeatedly(start_waits: Callable[[], dict[str, Wait]]) -> Iterator[str]:
+    waits = start_waits()
+    yield ""
+    while True:
+        yield format_results(waits)
+
+
+def report_all_waits() -> Iterator[str]:
+    idle_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, bytes(Duration(12 * HOUR)))
+    return report_repeatedly(lambda: start_timed_waits(12 * HOUR) | {
+        "futex": Wait(FUTEX, futex_word, 128, 7, Duration(12 * HOUR)),
+        "futex with a deadline": Wait(FUTEX, futex_word, 137, 7, Duration(int(time.monotonic()) + 12 * HOUR), 0, -1),
+        "poll without timeout": Wait(POLL, create_poll_entry(), 1, -1),
+        "epoll_wait": Wait(EPOLL_WAIT, libc.epoll_create1(0), Duration(), 1, 12 * HOUR * 1000),
+        "sigtimedwait": Wait(SIGTIMEDWAIT, ctypes.byref(ctypes.c_long(0)), 0, Duration(12 * HOUR), 8),
+        "recvfrom": Wait(RECVFROM, idle_socket.fileno(), Duration(), 1, 0, 0, 0),
+    })
+
+
+def report_timed_waits() -> Iterator[str]:
+    return report_repeatedly(lambda: start_timed_waits(12 * HOUR) | {
+        "nanosleep without remainder": Wait(NANOSLEEP, Duration(12 * HOUR), 0),
+    })
+
+
+def report_poll() -> Iterator[str]:
+    return report_repeatedly(lambda: {"poll": Wait(POLL, create_poll_entry(), 1, 12 * HOUR * 1000)})
+
+
+def report_signaled_sleeps() -> Iterator[str]:
+    signal.signal(signal.SIGUSR1, lambda *_: None)
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    remainder = Duration()
+    waits = {name: Wait(NANOSLEEP, Duration(12 * HOUR), remainder if name == "SIGUSR1" else Duration())
+             for name in ("SIGHUP", "SIGWINCH", "SIGUSR2", "SIGUSR1")}
+    child_id = os.fork()
+    if child_id == 0:
+        os._exit(call_kernel(NANOSLEEP, Duration(12 * HOUR), 0))
+    while not Path(f"/proc/{child_id}/syscall").read_text().startswith(f"{NANOSLEEP} "):
+        time.sleep(0.001)
+    yield ""
+    format_results(waits)
+    remainder[0] = 0
+    for name, wait in waits.items():
+        if wait.is_alive():
+            signal.pthread_kill(wait.ident or 0, signal.Signals[name])
+    waits["SIGUSR1"].join()
+    os.kill(child_id, signal.SIGTERM)
+    yield f"{format_results(waits)}\nremaining hours: {round(remainder[0] / HOUR)}\nchild: {os.waitpid(child_id, 0)[1]}"
+
+
+futex_word = (ctypes.c_int * 1)(7)
+idle_socket, idle_peer = socket.socketpair()
+reports = globals()[sys.argv[1]]()
+next(reports)
+serve_checks(lambda: next(reports))

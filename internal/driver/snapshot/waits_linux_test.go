@@ -1,0 +1,107 @@
+package snapshot_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/snapshot/plan"
+	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+	"cirrus.example/cirrus/test/harness/knownbug"
+)
+
+func bootWaits(t *testing.T, scenario string) *sandbox {
+	return bootApp(t, "/usr/bin/python3", "waits.py", scenario)
+}
+
+// pauseApp stops all threads of the app's root process with SIGSTOP, and continues them.
+func (s *sandbox) pauseApp() *sandbox {
+	s.tb.Helper()
+	children, err := procfs.ListChildren(s.pid)
+	require.NoError(s.tb, err)
+	require.NoError(s.tb, unix.Kill(children[0], unix.SIGSTOP))
+	require.Eventually(s.tb, func() bool {
+		threadIDs, err := procfs.ListNumbers(children[0], "task")
+		for _, threadID := range threadIDs {
+			if stat, err := procfs.ReadStat(threadID); err != nil || stat.State != 'T' {
+				return false
+			}
+		}
+		return err == nil
+	}, timeout, time.Millisecond)
+	require.NoError(s.tb, unix.Kill(children[0], unix.SIGCONT))
+	return s
+}
+
+// sleepFor suspends the app, and restores it as if duration had passed.
+func (s *sandbox) sleepFor(duration time.Duration) *sandbox {
+	s.tb.Helper()
+	options := s.newCheckpointOptions()
+	options.Suspension = &checkpoint.Suspension{CheckAbort: func() error { return nil }, Commit: func() error { return nil }}
+	if s.source != nil {
+		reader, err := s.source.OpenReader()
+		require.NoError(s.tb, err)
+		defer reader.Close()
+		options.Suspension.Parent = &checkpoint.Parent{Reader: reader, Descriptor: s.memory.Descriptor(), IsFirstGeneration: true}
+	}
+	saved := s.saveImageWith(options)
+	saved.Realtime -= int64(duration)
+	return restoreImage(s.tb, saved, plan.Mapped)
+}
+
+func TestWaitsContinueAsAfterAPause(t *testing.T) {
+	t.Parallel()
+	paused := bootWaits(t, "report_all_waits").pauseApp()
+	expected := paused.getBody("/check")
+	require.Contains(t, expected, "nanosleep: blocked")
+	// The threads of paused wait in restart_syscall.
+	for name, app := range map[string]*sandbox{"first stop": bootWaits(t, "report_all_waits"), "second stop": paused} {
+		for range 2 {
+			app = app.sleepFor(time.Hour)
+			require.Equal(t, expected, app.getBody("/check"), name)
+		}
+	}
+}
+
+func TestWaitsKeepTheirDeadlinesOverRepeatedSleeps(t *testing.T) {
+	t.Parallel()
+	app := bootWaits(t, "report_timed_waits")
+	blocked := bootWaits(t, "report_timed_waits").pauseApp().getBody("/check")
+	require.Equal(t, 9, strings.Count(blocked, "blocked"), blocked)
+	for _, duration := range []time.Duration{6 * time.Hour, 5 * time.Hour, 50 * time.Minute} {
+		app = app.sleepFor(duration)
+		require.Equal(t, blocked, app.getBody("/check"))
+	}
+	errAborted := errors.New("the test aborted the suspension")
+	options := app.newCheckpointOptions()
+	options.Suspension = &checkpoint.Suspension{CheckAbort: func() error { return nil }}
+	options.WhileStopped = func([]checkpoint.StoppedProcess) ([]image.Patch, error) { return nil, errAborted }
+	require.ErrorIs(t, checkpoint.Save(app.ctx, options), errAborted)
+	require.Equal(t, blocked, app.getBody("/check"))
+	require.Equal(t, strings.ReplaceAll(blocked, "blocked", "0"), app.sleepFor(10*time.Minute).getBody("/check"))
+}
+
+func TestSignalsAffectARestoredSleepAsAfterAPause(t *testing.T) {
+	t.Parallel()
+	expected := bootWaits(t, "report_signaled_sleeps").pauseApp().getBody("/check")
+	require.Contains(t, expected, "SIGUSR1: EINTR\nremaining hours: 12")
+	restored := bootWaits(t, "report_signaled_sleeps").sleepFor(5 * time.Hour)
+	require.Equal(t, strings.Replace(expected, "hours: 12", "hours: 7", 1), restored.getBody("/check"))
+}
+
+func TestPollWithATimeoutContinuesAsAfterAPause(t *testing.T) {
+	t.Parallel()
+	expected := bootWaits(t, "report_poll").pauseApp().getBody("/check")
+	var violation error
+	if result := bootWaits(t, "report_poll").sleepFor(time.Hour).getBody("/check"); result != expected {
+		require.Equal(t, "poll: EINTR", result)
+		violation = errors.New(result)
+	}
+	knownbug.Expect(t, "a restore interrupts a poll of descriptors that has a timeout", violation)
+}
