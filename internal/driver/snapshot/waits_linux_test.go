@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
-	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 	"cirrus.example/cirrus/test/harness/knownbug"
@@ -39,20 +38,34 @@ func (s *sandbox) pauseApp() *sandbox {
 	return s
 }
 
-// sleepFor suspends the app, and restores it as if duration had passed.
-func (s *sandbox) sleepFor(duration time.Duration) *sandbox {
+func (s *sandbox) newSuspensionOptions() checkpoint.Options {
 	s.tb.Helper()
 	options := s.newCheckpointOptions()
 	options.Suspension = &checkpoint.Suspension{CheckAbort: func() error { return nil }, Commit: func() error { return nil }}
 	if s.source != nil {
 		reader, err := s.source.OpenReader()
 		require.NoError(s.tb, err)
-		defer reader.Close()
+		s.tb.Cleanup(func() { reader.Close() })
 		options.Suspension.Parent = &checkpoint.Parent{Reader: reader, Descriptor: s.memory.Descriptor(), IsFirstGeneration: true}
 	}
-	saved := s.saveImageWith(options)
+	return options
+}
+
+// sleepFor suspends the app, and restores it as if duration had passed.
+func (s *sandbox) sleepFor(duration time.Duration) *sandbox {
+	s.tb.Helper()
+	saved := s.saveImageWith(s.newSuspensionOptions())
 	saved.Realtime -= int64(duration)
 	return restoreImage(s.tb, saved, plan.Mapped)
+}
+
+// abortSuspension runs all steps of a suspension but its commit.
+func (s *sandbox) abortSuspension() *sandbox {
+	s.tb.Helper()
+	options := s.newSuspensionOptions()
+	options.LeavesRunning = true
+	require.NoError(s.tb, checkpoint.Save(s.ctx, options))
+	return s
 }
 
 func TestWaitsContinueAsAfterAPause(t *testing.T) {
@@ -78,11 +91,7 @@ func TestWaitsKeepTheirDeadlinesOverRepeatedSleeps(t *testing.T) {
 		app = app.sleepFor(duration)
 		require.Equal(t, blocked, app.getBody("/check"))
 	}
-	errAborted := errors.New("the test aborted the suspension")
-	options := app.newCheckpointOptions()
-	options.Suspension = &checkpoint.Suspension{CheckAbort: func() error { return nil }}
-	options.WhileStopped = func([]checkpoint.StoppedProcess) ([]image.Patch, error) { return nil, errAborted }
-	require.ErrorIs(t, checkpoint.Save(app.ctx, options), errAborted)
+	app.abortSuspension()
 	require.Equal(t, blocked, app.getBody("/check"))
 	require.Equal(t, strings.ReplaceAll(blocked, "blocked", "0"), app.sleepFor(10*time.Minute).getBody("/check"))
 }
@@ -104,4 +113,20 @@ func TestPollWithATimeoutContinuesAsAfterAPause(t *testing.T) {
 		violation = errors.New(result)
 	}
 	knownbug.Expect(t, "a restore interrupts a poll of descriptors that has a timeout", violation)
+}
+
+func TestPeriodicTimersKeepUnreadExpirationsAsAfterAPause(t *testing.T) {
+	t.Parallel()
+	expected := bootWaits(t, "report_expirations").pauseApp().getBody("/check")
+	require.Contains(t, expected, "timer 0: 3\ntimer 1: 3\ntimer 2: 3\ntimerfd: 3")
+	require.Equal(t, expected, bootWaits(t, "report_expirations").abortSuspension().getBody("/check"))
+	require.Equal(t, expected, bootWaits(t, "report_expirations").sleepFor(0).sleepFor(0).getBody("/check"))
+}
+
+// The simulated sleep is short, because the kernel has no deadline that precedes the machine's boot.
+func TestPeriodicTimerFileCountsExpirationsBeforeAndDuringASleep(t *testing.T) {
+	t.Parallel()
+	expected := bootWaits(t, "report_lost_expirations").pauseApp().getBody("/check")
+	require.Equal(t, "lost: 0", expected)
+	require.Equal(t, expected, bootWaits(t, "report_lost_expirations").sleepFor(10*time.Second).getBody("/check"))
 }

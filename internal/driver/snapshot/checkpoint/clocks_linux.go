@@ -32,25 +32,40 @@ func (s *saver) saveClocks(p *process) error {
 	return err
 }
 
-// registerTimer takes a setting that was just read, for convertTimersToDeadlines. It
-// returns the flags with which a restore arms the timer. Timers on CPU clocks stay relative.
-func (s *saver) registerTimer(clockID int, setting *image.TimerSetting) (flags int) {
-	clock := map[int]*int64{
+// findClock returns the field of s.state for clockID, or nil for a CPU clock.
+func (s *saver) findClock(clockID int) *int64 {
+	return map[int]*int64{
 		unix.CLOCK_REALTIME: &s.state.Realtime, unix.CLOCK_MONOTONIC: &s.state.Monotonic, unix.CLOCK_BOOTTIME: &s.state.Boottime,
 	}[clockID]
+}
+
+// registerTimer takes a setting for convertTimersToDeadlines, and returns the flags with which a restore arms the timer.
+// The deadline is that of the first of unreadCount expirations, so the kernel counts them again. Timers on CPU clocks stay relative.
+func (s *saver) registerTimer(clockID int, setting *image.TimerSetting, readAt time.Time, unreadCount int64) (flags int) {
+	clock := s.findClock(clockID)
 	if clock == nil || !setting.IsArmed() {
 		return 0
 	}
-	s.relativeTimers = append(s.relativeTimers, relativeTimer{setting, clock, time.Now()})
+	interval := unix.Timespec{Sec: setting[0], Nsec: setting[1]}
+	s.relativeTimers = append(s.relativeTimers, relativeTimer{setting, clock, readAt.Add(-time.Duration(unreadCount * interval.Nano()))})
 	return unix.TIMER_ABSTIME // equal to TFD_TIMER_ABSTIME
+}
+
+// computeDeadline returns the setting of timer with an absolute expiry. It follows saveClocks.
+func (s *saver) computeDeadline(timer relativeTimer) image.TimerSetting {
+	setting := *timer.setting
+	start := unix.NsecToTimespec(*timer.clock + int64(timer.readAt.Sub(s.clocksReadAt)) + setting[3])
+	setting[2], setting[3] = start.Sec+setting[2], start.Nsec
+	if setting[2] < 0 || !setting.IsArmed() { // The app has armed it with a deadline at the clock's origin.
+		setting[2], setting[3] = 0, 1
+	}
+	return setting
 }
 
 // convertTimersToDeadlines makes each expiry absolute, so that the time asleep counts.
 func (s *saver) convertTimersToDeadlines() error {
 	for _, timer := range s.relativeTimers {
-		remaining := unix.Timespec{Sec: timer.setting[2], Nsec: timer.setting[3]}
-		start := unix.NsecToTimespec(*timer.clock + int64(timer.readAt.Sub(s.clocksReadAt)) + remaining.Nsec)
-		timer.setting[2], timer.setting[3] = start.Sec+remaining.Sec, start.Nsec
+		*timer.setting = s.computeDeadline(timer)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -112,12 +113,21 @@ func (s *saver) saveTimerFile(open *openFile, file *image.File) (err error) {
 	if err := unix.TimerfdGettime(open.descriptor, &setting); err != nil {
 		return fmt.Errorf("timerfd_gettime: %w", err)
 	}
+	readAt := time.Now()
 	if open.info, err = procfs.ReadFields(open.owner.hostPID, "fdinfo/"+strconv.Itoa(open.number)); err != nil {
 		return err
 	}
 	file.Kind, file.Clock, file.Count = image.FileTimer, open.info.GetInt("clockid"), open.info.GetNumber("ticks", 10)
 	file.Setting = image.TimerSetting{setting.Interval.Sec, setting.Interval.Nsec, setting.Value.Sec, setting.Value.Nsec}
-	file.TimerFlags = s.registerTimer(file.Clock, &file.Setting) | int(open.info.GetNumber("settime flags", 8))&unix.TFD_TIMER_CANCEL_ON_SET
+	var unreadCount int64
+	if file.Setting.IsPeriodic() { // TFD_IOC_SET_TICKS would overwrite the first expiration of the sleep.
+		unreadCount, file.Count = int64(file.Count), 0
+		if hasExpiredAgain := slices.Contains(open.info.GetAll("it_value"), "(0, 0)"); hasExpiredAgain {
+			unreadCount = max(unreadCount-1, 0) // That expiration is the one in setting.
+		}
+	}
+	file.TimerFlags = s.registerTimer(file.Clock, &file.Setting, readAt, unreadCount) |
+		int(open.info.GetNumber("settime flags", 8))&unix.TFD_TIMER_CANCEL_ON_SET
 	return nil
 }
 

@@ -29,6 +29,7 @@ func (p *process) saveSignals() (err error) {
 		if p.Threads[index].PendingSignals, err = readPendingSignals(traced.ID, 0); err != nil {
 			return err
 		}
+		p.Threads[index].PendingSignals = slices.DeleteFunc(p.Threads[index].PendingSignals, p.isRewoundTimerSignal)
 	}
 	shared, err := readPendingSignals(p.hostPID, unix.PTRACE_PEEKSIGINFO_SHARED)
 	if err != nil {
@@ -36,7 +37,7 @@ func (p *process) saveSignals() (err error) {
 	}
 	// The thread that receives a signal must be the one whose system call it
 	// interrupts, so choose it now.
-	for _, info := range shared {
+	for _, info := range slices.DeleteFunc(shared, p.isRewoundTimerSignal) {
 		if index := slices.IndexFunc(p.Threads, func(thread image.Thread) bool { return !isBlocked(&thread, info.Signal()) }); index >= 0 {
 			p.Threads[index].PendingSignals = append(p.Threads[index].PendingSignals, info)
 		} else {

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"unsafe"
 
@@ -111,41 +110,5 @@ func saveExtendedState(traced *tracee.Thread, thread *image.Thread) error {
 		return newUnsupportedError("the AMX tile state of thread %d", thread.ID)
 	}
 	thread.ExtendedState = area[:vector.Len]
-	return nil
-}
-
-func (s *saver) saveTimers(p *process) error {
-	for which := range p.IntervalTimers {
-		if err := p.queryKernel(p.threads[0], &p.IntervalTimers[which], unix.SYS_GETITIMER, uint64(which), outputAddress); err != nil {
-			return err
-		}
-	}
-	// It has no absolute form, so it could not count the time asleep.
-	if p.IntervalTimers[unix.ITIMER_REAL] != (image.TimerSetting{}) {
-		return newUnsupportedError("a pending alarm or ITIMER_REAL timer")
-	}
-	fields, err := procfs.ReadFields(p.hostPID, "timers")
-	if err != nil {
-		return err
-	}
-	if p.Timers, err = procfs.ParseTimers(fields); err != nil {
-		return err
-	}
-	for index := range p.Timers {
-		const callingThreadClock = -2 // /proc does not tell which thread called
-		timer := &p.Timers[index]
-		target := slices.IndexFunc(p.threads, func(thread *tracee.Thread) bool { return thread.ID == timer.ThreadID })
-		if target < 0 {
-			return newUnsupportedError("POSIX timer %d, whose target thread has exited,", timer.ID)
-		}
-		if (timer.Clock == callingThreadClock || timer.Clock == unix.CLOCK_THREAD_CPUTIME_ID) && len(p.threads) > 1 {
-			return newUnsupportedError("POSIX timer %d on CLOCK_THREAD_CPUTIME_ID (a CPU profiler)", timer.ID)
-		}
-		timer.ThreadID = p.Threads[target].ID
-		if err := p.queryKernel(p.threads[0], &timer.Setting, unix.SYS_TIMER_GETTIME, uint64(timer.ID), outputAddress); err != nil {
-			return err
-		}
-		timer.Flags = s.registerTimer(timer.Clock, &timer.Setting)
-	}
 	return nil
 }

@@ -27,6 +27,9 @@ type process struct {
 	writeSetSize   uint64
 	imageFile      procfs.FileID // from which the process, or its ancestor, was restored; otherwise zero
 
+	// rewoundTimerIDs has the periodic timers whose saved deadlines stand for their pending signals.
+	rewoundTimerIDs map[int]bool
+
 	acceptingThreadCount int // threads that wait for a connection on the app's port
 	timerThreadCount     int // see countWaitingThreads
 }

@@ -113,6 +113,9 @@ type TimerSetting [4]int64
 // IsArmed reports whether the timer will expire.
 func (s TimerSetting) IsArmed() bool { return s[2] != 0 || s[3] != 0 }
 
+// IsPeriodic reports whether the timer will expire repeatedly.
+func (s TimerSetting) IsPeriodic() bool { return s.IsArmed() && (s[0] != 0 || s[1] != 0) }
+
 // Timer is a POSIX timer.
 type Timer struct {
 	ID, Clock, Notify, Signal, ThreadID int

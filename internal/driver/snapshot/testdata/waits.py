@@ -1,8 +1,9 @@
-"""Blocks one thread in each call with a relative timeout. "/check" reports the results, or "blocked".
-The argument names the generator of those reports."""
+"""Each generator starts waits or timers, and then yields the reports that "/check" returns.
+The argument names the generator."""
 import ctypes
 import errno
 import os
+import select
 import signal
 import socket
 import struct
@@ -123,6 +124,45 @@ def report_signaled_sleeps() -> Iterator[str]:
     waits["SIGUSR1"].join()
     os.kill(child_id, signal.SIGTERM)
     yield f"{format_results(waits)}\nremaining hours: {round(remainder[0] / HOUR)}\nchild: {os.waitpid(child_id, 0)[1]}"
+
+
+def report_expirations() -> Iterator[str]:
+    """Arms hourly timers that have expired three times. The last one shares its signal with another source."""
+    timer_create, timer_settime, timer_gettime, timer_getoverrun, notify_thread = 222, 223, 224, 225, 4
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM, signal.SIGRTMIN, signal.SIGRTMAX])
+    setting = (ctypes.c_long * 4)(HOUR, 0, int(time.time() - 2.5 * HOUR), 0)
+    descriptor, timer_id = libc.timerfd_create(time.CLOCK_REALTIME, 0), ctypes.c_int()
+    libc.timerfd_settime(descriptor, 1, setting, None)
+    signal.raise_signal(signal.SIGRTMAX)
+    timers = [(signal.SIGALRM, 0), (signal.SIGRTMIN, notify_thread), (signal.SIGRTMIN, 0), (signal.SIGRTMAX, 0)]
+    for number, notification in timers:
+        event = struct.pack("qiii44x", 0, number, notification, os.getpid())
+        call_kernel(timer_create, time.CLOCK_REALTIME, event, ctypes.byref(timer_id))
+        call_kernel(timer_settime, timer_id.value, 1, setting, 0)
+    yield ""
+    lines = [f"timerfd: {struct.unpack('Q', os.read(descriptor, 8))[0]}"]
+    for number, _ in timers[:3]:
+        info = signal.sigwaitinfo([number])
+        lines.append(f"timer {info.si_pid}: {1 + call_kernel(timer_getoverrun, info.si_pid)}")
+    call_kernel(timer_gettime, 0, setting)
+    lines.append(f"minutes until the next: {round(setting[2] / 600) * 10}")
+    lines.append(f"further signal: {signal.sigtimedwait([signal.SIGALRM, signal.SIGRTMIN], 0)}")
+    lines.append(f"shared signal's codes: {[signal.sigwaitinfo([signal.SIGRTMAX]).si_code for _ in range(2)]}")
+    yield "\n".join(sorted(lines))
+
+
+def report_lost_expirations() -> Iterator[str]:
+    period = 2
+    start = int(time.monotonic()) - 2 * period
+    descriptor = libc.timerfd_create(time.CLOCK_MONOTONIC, 0)
+    libc.timerfd_settime(descriptor, 1, (ctypes.c_long * 4)(period, 0, start, 0), None)
+    yield ""
+    count, setting = 0, (ctypes.c_long * 4)()
+    while not count or select.select([descriptor], [], [], 0)[0]:
+        count += struct.unpack("Q", os.read(descriptor, 8))[0]
+        libc.timerfd_gettime(descriptor, setting)
+        next_expiry = time.monotonic() + setting[2] + setting[3] / 1e9
+    yield f"lost: {round((next_expiry - start) / period) - count}"
 
 
 futex_word = (ctypes.c_int * 1)(7)
