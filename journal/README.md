@@ -127,6 +127,7 @@ A name such as "the `clients` tester" is the role of a model that tested one par
 - 1746 [New threads of Go queue behind the guarded calls](1746-new-go-threads-queue-behind-guarded-calls.md)
 - 1747 [A relative wait continues after a restore](1747-relative-waits-continue.md)
 - 1748 [Periodic timers keep their unread expirations](1748-unread-timer-expirations.md)
+- 1749 [The CPU time of children continues](1749-cpu-time-of-children.md)
 
 ## Start modes, cloning and suspension
 

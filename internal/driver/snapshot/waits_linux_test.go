@@ -130,3 +130,26 @@ func TestPeriodicTimerFileCountsExpirationsBeforeAndDuringASleep(t *testing.T) {
 	require.Equal(t, "lost: 0", expected)
 	require.Equal(t, expected, bootWaits(t, "report_lost_expirations").sleepFor(10*time.Second).getBody("/check"))
 }
+
+func TestCPUTimeOfChildrenContinuesAsAfterAPause(t *testing.T) {
+	t.Parallel()
+	paused, restored := bootWaits(t, "report_children_cpu_time"), bootWaits(t, "report_children_cpu_time")
+	for range 2 {
+		expected := paused.pauseApp().getBody("/check")
+		require.NotContains(t, expected, "False")
+		require.Contains(t, expected, "clock: True")
+		restored = restored.sleepFor(time.Hour)
+		require.Equal(t, expected, restored.getBody("/check"))
+	}
+}
+
+func TestWait4ReportsCPUTimeAsAfterAPause(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, "wait4: True", bootWaits(t, "report_usage_of_wait4").pauseApp().getBody("/check"))
+	var violation error
+	if result := bootWaits(t, "report_usage_of_wait4").sleepFor(time.Hour).getBody("/check"); result != "wait4: True" {
+		require.Equal(t, "wait4: False", result)
+		violation = errors.New(result)
+	}
+	knownbug.Expect(t, "wait4 omits the CPU time that a child used before the restore", violation)
+}

@@ -77,11 +77,11 @@ func (p *process) readCPUTime(thread *tracee.Thread, who int, output *image.CPUT
 	return err
 }
 
-func (p *process) saveCPUTimes() error {
+func (s *saver) saveCPUTimes(p *process) error {
 	err := errors.Join(p.readCPUTime(p.threads[0], unix.RUSAGE_SELF, &p.CPUTime), p.readCPUTime(p.threads[0], unix.RUSAGE_CHILDREN, &p.ChildrenCPUTime))
 	for index, thread := range p.threads {
 		err = errors.Join(err, p.readCPUTime(thread, unix.RUSAGE_THREAD, &p.Threads[index].CPUTime))
 	}
-	p.addRestoredCPUTimes()
+	s.addRestoredCPUTimes(p)
 	return err
 }

@@ -89,7 +89,7 @@ func (s *saver) saveProcess(p *process) error {
 	// Timers precede signals, so that an expiry between the two is not lost.
 	for _, step := range []func(*process) error{
 		s.saveClocks, s.saveLastPID, s.saveAttributes, (*process).checkSystemVObjects, (*process).saveMemoryAttributes, s.saveLimits,
-		(*process).saveLayout, s.saveThreads, (*process).saveThreadPolicies, (*process).saveCPUTimes, s.countWaitingThreads,
+		(*process).saveLayout, s.saveThreads, (*process).saveThreadPolicies, s.saveCPUTimes, s.countWaitingThreads,
 		s.saveRemainingTimes, s.saveTimers, (*process).saveSignals,
 	} {
 		if err := cmp.Or(step(p), s.checkAbort()); err != nil {

@@ -1,7 +1,9 @@
 package checkpoint
 
 import (
+	"encoding/binary"
 	"errors"
+	"io"
 	"net/netip"
 	"slices"
 	"unsafe"
@@ -101,26 +103,35 @@ func (p *process) selectStubInstruction() error {
 }
 
 // addRestoredCPUTimes adds what the guard adds when the app reads its CPU time.
-func (p *process) addRestoredCPUTimes() {
-	const maxThreadCount = 4096
+func (s *saver) addRestoredCPUTimes(p *process) {
 	var address uint64
 	var header plan.CPUTimeHeader
 	if p.readValue(plan.CPUTimePointerAddress, &address) != nil || p.readValue(address, &header) != nil || header.PID != int64(p.PID) {
 		return
 	}
-	addTime := func(sum *image.CPUTime, term image.CPUTime) {
-		sum.User += term.User
-		sum.System += term.System
-	}
-	addTime(&p.CPUTime, header.Self)
-	addTime(&p.ChildrenCPUTime, header.Children)
-	for position := range min(header.ThreadCount, maxThreadCount) {
-		var entry plan.ThreadCPUTime
-		if p.readValue(address+uint64(unsafe.Sizeof(header))+position*uint64(unsafe.Sizeof(entry)), &entry) != nil {
-			return
-		}
+	p.CPUTime, p.ChildrenCPUTime = p.CPUTime.Add(header.Self), p.ChildrenCPUTime.Add(header.Children)
+	for _, entry := range readTable[plan.ThreadCPUTime](p, address+uint64(unsafe.Sizeof(header)), header.ThreadCount) {
 		if index := slices.IndexFunc(p.Threads, func(thread image.Thread) bool { return int64(thread.ID) == entry.ID }); index >= 0 {
-			addTime(&p.Threads[index].CPUTime, entry.CPUTime)
+			p.Threads[index].CPUTime = p.Threads[index].CPUTime.Add(entry.CPUTime)
 		}
 	}
+	for _, entry := range readTable[plan.ProcessCPUTime](p, header.ProcessTableAddress, header.ProcessCount) {
+		if entry.ReaperPID != header.PID {
+			continue
+		}
+		if index := slices.IndexFunc(s.processes, func(child *process) bool { return int64(child.PID) == entry.PID }); index < 0 {
+			p.ChildrenCPUTime = p.ChildrenCPUTime.Add(entry.Self).Add(entry.Children)
+		} else if child := s.processes[index]; child.Zombie { // A live child has its own header.
+			child.CPUTime, child.ChildrenCPUTime = child.CPUTime.Add(entry.Self), child.ChildrenCPUTime.Add(entry.Children)
+		}
+	}
+}
+
+// readTable returns the entries of a table of CPU times, or nil if it is unreadable.
+func readTable[T any](p *process, address, count uint64) []T {
+	entries := make([]T, min(count, plan.MaxCPUTimeEntryCount))
+	if binary.Read(io.NewSectionReader(p.memory, int64(address), int64(binary.Size(entries))), binary.LittleEndian, entries) != nil {
+		return nil
+	}
+	return entries
 }

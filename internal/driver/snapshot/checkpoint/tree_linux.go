@@ -119,7 +119,7 @@ func (p *process) stopThreads() (err error) {
 }
 
 func (p *process) readIdentity(known map[int]*process) (err error) {
-	const exitCodeField = 52
+	const userTimeField, exitCodeField, tickNanoseconds = 14, 52, 10_000_000
 	if p.status, err = procfs.ReadFields(p.hostPID, "status"); err != nil {
 		return err
 	}
@@ -134,6 +134,9 @@ func (p *process) readIdentity(known map[int]*process) (err error) {
 			return err
 		}
 		p.WaitStatus = int(stat.Numbers[exitCodeField])
+		readTime := func(field int) int64 { return int64(stat.Numbers[field]) * tickNanoseconds }
+		p.CPUTime = image.CPUTime{User: readTime(userTimeField), System: readTime(userTimeField + 1)}
+		p.ChildrenCPUTime = image.CPUTime{User: readTime(userTimeField + 2), System: readTime(userTimeField + 3)}
 	} else if p.threads[0].ID != p.hostPID {
 		return p.wrapError(newUnsupportedError("a process whose main thread has exited"))
 	}

@@ -60,7 +60,7 @@ func readPrefix(path string, buffer []byte) ([]byte, error) {
 // answerCPUClock completes a clock_gettime without ptrace. It returns false for any other
 // call, clock or invalid pointer, which the thread must then execute itself.
 func (c *blockedCall) answerCPUClock() (isAnswered bool) {
-	if c.number != unix.SYS_CLOCK_GETTIME {
+	if _, isOther := c.findOtherProcessOfClock(); c.number != unix.SYS_CLOCK_GETTIME || isOther {
 		return false
 	}
 	nanoseconds, offset := c.readCPUClock(int(int32(c.arguments[0]))), c.cpuTimeOffsets[0]

@@ -1,12 +1,14 @@
 package guard
 
 import (
+	"fmt"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
+	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
 
 // A negative clock ID is the complement of a process or thread ID, followed by these bits.
@@ -32,19 +34,28 @@ func transferValues[T any](c *blockedCall, syscallNumber uintptr, address uint64
 // findCPUTimeOffset sets cpuTimeOffsets for a call of getrusage, times or clock_gettime.
 // They stay zero in a process that was not restored, or has since executed another program.
 func (c *blockedCall) findCPUTimeOffset() (err error) {
-	const maxThreadCount = 4096
 	var address [1]uint64
 	var headers [1]plan.CPUTimeHeader
 	if !transferValues(c, unix.SYS_PROCESS_VM_READV, plan.CPUTimePointerAddress, address[:]) || !transferValues(c, unix.SYS_PROCESS_VM_READV, address[0], headers[:]) {
 		return nil
 	}
 	header := &headers[0]
-	c.caller, err = c.callers.readIDs(int(c.threadID))
-	if err != nil || int64(c.caller.innerPID) != header.PID {
+	if c.caller, err = c.callers.readIDs(int(c.threadID)); err != nil {
 		return err
 	}
+	if pid, isOther := c.findOtherProcessOfClock(); isOther {
+		for _, process := range c.readProcessCPUTimes(header) {
+			if process.PID == int64(pid) {
+				c.cpuTimeOffsets[0] = process.Self
+			}
+		}
+		return nil
+	}
+	if int64(c.caller.innerPID) != header.PID {
+		return nil
+	}
 	findThreadTime := func(id int) image.CPUTime {
-		threads := make([]plan.ThreadCPUTime, min(header.ThreadCount, maxThreadCount))
+		threads := make([]plan.ThreadCPUTime, min(header.ThreadCount, plan.MaxCPUTimeEntryCount))
 		transferValues(c, unix.SYS_PROCESS_VM_READV, address[0]+uint64(unsafe.Sizeof(*header)), threads)
 		for _, thread := range threads {
 			if thread.ID == int64(id) {
@@ -57,9 +68,9 @@ func (c *blockedCall) findCPUTimeOffset() (err error) {
 	isUsage, targetID := c.number == unix.SYS_GETRUSAGE, ^(selector >> clockIDShift)
 	switch {
 	case c.number == unix.SYS_TIMES:
-		c.cpuTimeOffsets = [2]image.CPUTime{header.Self, header.Children}
+		c.cpuTimeOffsets = [2]image.CPUTime{header.Self, c.sumReapedCPUTimes(header)}
 	case isUsage && selector == unix.RUSAGE_CHILDREN:
-		c.cpuTimeOffsets[0] = header.Children
+		c.cpuTimeOffsets[0] = c.sumReapedCPUTimes(header)
 	case isUsage && selector == unix.RUSAGE_THREAD, selector == unix.CLOCK_THREAD_CPUTIME_ID:
 		c.cpuTimeOffsets[0] = findThreadTime(ownID)
 	case selector >= 0:
@@ -69,10 +80,36 @@ func (c *blockedCall) findCPUTimeOffset() (err error) {
 		c.cpuTimeOffsets[0] = findThreadTime(ownID)
 	case selector&clockIsThread != 0:
 		c.cpuTimeOffsets[0] = findThreadTime(targetID)
-	case targetID == 0 || int64(targetID) == header.PID:
+	default:
 		c.cpuTimeOffsets[0] = header.Self
 	}
 	return nil
+}
+
+// findOtherProcessOfClock returns the ID of the process whose CPU clock the call reads, if that is not the caller.
+func (c *blockedCall) findOtherProcessOfClock() (pid int, isOther bool) {
+	clockID := int(int32(c.arguments[0]))
+	pid = ^(clockID >> clockIDShift)
+	isProcessClock := clockID < 0 && clockID&clockIsThread == 0 && clockID&clockKindMask != clockKindOther
+	return pid, c.number == unix.SYS_CLOCK_GETTIME && isProcessClock && pid != 0 && pid != c.caller.innerPID
+}
+
+func (c *blockedCall) readProcessCPUTimes(header *plan.CPUTimeHeader) []plan.ProcessCPUTime {
+	processes := make([]plan.ProcessCPUTime, min(header.ProcessCount, plan.MaxCPUTimeEntryCount))
+	transferValues(c, unix.SYS_PROCESS_VM_READV, header.ProcessTableAddress, processes) // zeros after an error
+	return processes
+}
+
+// sumReapedCPUTimes returns what the children that the caller has reaped, before or after the checkpoint, had used until then.
+func (c *blockedCall) sumReapedCPUTimes(header *plan.CPUTimeHeader) image.CPUTime {
+	sum := header.Children
+	for _, child := range c.readProcessCPUTimes(header) {
+		if child.ReaperPID == header.PID &&
+			procfs.IsGone(unix.Access(procfs.FormatPath(int(c.threadID), fmt.Sprint("root/proc/", child.PID)), unix.F_OK)) {
+			sum = sum.Add(child.Self).Add(child.Children)
+		}
+	}
+	return sum
 }
 
 func (c *blockedCall) hasCPUTimeOffset() bool { return c.cpuTimeOffsets != [2]image.CPUTime{} }

@@ -21,6 +21,11 @@ type Clocks struct{ Monotonic, Boottime, Realtime int64 }
 // CPUTime is the CPU time of a process or thread, in nanoseconds.
 type CPUTime struct{ User, System int64 }
 
+// Add returns the sum of t and other.
+func (t CPUTime) Add(other CPUTime) CPUTime {
+	return CPUTime{t.User + other.User, t.System + other.System}
+}
+
 // State describes a stopped process tree. All pids are those of the app's pid
 // namespace, and all paths are those of its root directory.
 type State struct {
@@ -49,7 +54,7 @@ type Patch struct {
 type Process struct {
 	PID, ParentPID, GroupID, SessionID int
 
-	// A zombie has a wait status and none of the other fields.
+	// A zombie has a wait status, CPU times and none of the other fields.
 	Zombie     bool
 	WaitStatus int
 

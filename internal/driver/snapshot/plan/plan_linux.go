@@ -86,19 +86,20 @@ const maxDescriptor = math.MaxInt32
 
 type compiler struct {
 	*syscallvm.Program
-	state          *image.State
-	mode           Mode
-	descriptors    Descriptors
-	children       map[int][]*image.Process // by parent pid
-	entryPoints    map[*image.Process]syscallvm.Value
-	watched        map[int]bool // epoll files whose interest list has been compiled
-	unlinkedInodes map[int]int  // inode index -> staging descriptor
-	usedIDs        map[int]bool // of processes, groups, sessions and threads
-	threadTrees    map[*image.Process]*threadTree
-	hasTaskFiles   bool // see image.File.BelongsToTask
-	stages         image.Stages
-	stageByPID     map[int]int
-	rootIdentity   image.Identity // of the root process
+	state           *image.State
+	mode            Mode
+	descriptors     Descriptors
+	children        map[int][]*image.Process // by parent pid
+	entryPoints     map[*image.Process]syscallvm.Value
+	watched         map[int]bool // epoll files whose interest list has been compiled
+	unlinkedInodes  map[int]int  // inode index -> staging descriptor
+	usedIDs         map[int]bool // of processes, groups, sessions and threads
+	threadTrees     map[*image.Process]*threadTree
+	hasTaskFiles    bool // see image.File.BelongsToTask
+	stages          image.Stages
+	stageByPID      map[int]int
+	processCPUTimes syscallvm.Value
+	rootIdentity    image.Identity // of the root process
 }
 
 // Compile returns the program for a valid state. The result depends only on the
@@ -124,6 +125,7 @@ func Compile(state *image.State, mode Mode) *syscallvm.Program {
 		c.hasTaskFiles = c.hasTaskFiles || state.Files[index].BelongsToTask()
 	}
 	c.assignUnlinkedInodes()
+	c.processCPUTimes = c.encodeProcessCPUTimes()
 	c.compileStart()
 	for index := range state.Processes {
 		c.compileProcess(&state.Processes[index])

@@ -1,8 +1,9 @@
-"""Each generator starts waits or timers, and then yields the reports that "/check" returns.
+"""Each generator starts waits, timers or children, and then yields the reports that "/check" returns.
 The argument names the generator."""
 import ctypes
 import errno
 import os
+import resource
 import select
 import signal
 import socket
@@ -13,9 +14,9 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from checks import call_kernel, libc, serve_checks
+from checks import call_kernel, libc, serve_checks, start_child
 
-HOUR = 3600
+HOUR, CHILD_CPU_SECONDS = 3600, 0.1
 NANOSLEEP, CLOCK_NANOSLEEP, POLL, SELECT, PSELECT, PPOLL, FUTEX = 35, 230, 7, 23, 270, 271, 202
 EPOLL_WAIT, SIGTIMEDWAIT, RECVFROM, RESTART_SYSCALL = 232, 128, 45, 219
 Duration = ctypes.c_long * 2
@@ -163,6 +164,57 @@ def report_lost_expirations() -> Iterator[str]:
         libc.timerfd_gettime(descriptor, setting)
         next_expiry = time.monotonic() + setting[2] + setting[3] / 1e9
     yield f"lost: {round((next_expiry - start) / period) - count}"
+
+
+def start_child_with_cpu_time() -> int:
+    """Returns when the child has used CHILD_CPU_SECONDS, and a margin for the rounding to ticks."""
+    reader, writer = os.pipe()
+
+    def use_cpu() -> None:
+        while time.process_time() < CHILD_CPU_SECONDS + 0.03:
+            pass
+        os.write(writer, b"x")
+        signal.pause()
+
+    child_id = start_child(use_cpu)
+    os.read(reader, 1)
+    return child_id
+
+
+def kill_child(child_id: int) -> None:
+    os.kill(child_id, signal.SIGKILL)
+    os.waitid(os.P_PID, child_id, os.WEXITED | os.WNOWAIT)
+
+
+def report_children_cpu_time() -> Iterator[str]:
+    """The first report reaps a child and kills another, and the second one reaps the rest."""
+    def describe_reaped(count: int) -> str:
+        totals = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]), sum(os.times()[2:4])
+        return f"{count} reaped: {[total >= count * CHILD_CPU_SECONDS if count else total for total in totals]}"
+
+    def describe_clock(child_id: int) -> str:
+        return f"clock: {CHILD_CPU_SECONDS <= time.clock_gettime(~child_id << 3 | 2) < 5}"
+
+    children = [start_child_with_cpu_time() for _ in range(4)]
+    kill_child(children[0])
+    yield ""
+    lines = [describe_reaped(0), describe_clock(children[3])]
+    kill_child(children[1])
+    kill_child(children[2])
+    os.waitpid(children[1], 0)
+    yield "\n".join([*lines, describe_reaped(1)])
+    lines = [describe_reaped(1), describe_clock(children[3])]
+    kill_child(children[3])
+    for index in 0, 2, 3:
+        os.waitpid(children[index], 0)
+    yield "\n".join([*lines, describe_reaped(4)])
+
+
+def report_usage_of_wait4() -> Iterator[str]:
+    child_id = start_child_with_cpu_time()
+    yield ""
+    kill_child(child_id)
+    yield f"wait4: {sum(os.wait4(child_id, 0)[2][:2]) >= CHILD_CPU_SECONDS}"
 
 
 futex_word = (ctypes.c_int * 1)(7)
