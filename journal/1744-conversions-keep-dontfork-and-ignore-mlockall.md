@@ -8,10 +8,10 @@ The first idea was to load all memory of such a process eagerly. That misses an 
 
 **`MCL_FUTURE`.** `mremap` gives an area the flags of its source, and ignores the setting. A restore maps one inaccessible template page. The guard copies it with `MREMAP_DONTUNMAP`, and grows the copy onto the range. That needs no locked page, which was the objection in 1672, and takes four injected calls instead of one. The added time was not measured.
 
-`mremap` can count the replaced range against `RLIMIT_AS` and `RLIMIT_DATA`, which `mmap` does not. After `ENOMEM` the guard therefore uses `mmap`, so an app that has both the setting and so little room keeps the old behavior.
+`mremap` can count the replaced range against `RLIMIT_AS` and `RLIMIT_DATA`, which `mmap` does not. After `ENOMEM` the guard at first used `mmap`, so an app with the setting kept the old behavior for any range larger than its room. It now halves the part that it replaces at a time, and uses `mmap` only below 64 KiB, which bounds the injected calls. Unmapping the range first would need no room, but another thread could take the gap.
 
 Converting all memory at `mlockall` was rejected. A later `mremap` must still join the areas into which a restore has divided a mapping, and joining them all in advance would lose guard pages and flags.
 
 A save silently dropped `MCL_FUTURE` if no area was locked yet. It now tests whether a new page is locked, and refuses the app as it does for `mlock`.
 
-Tests: the cases `fork_exclusion_after_discard`, `discard_after_mlockall`, `mremap_after_mlockall` and `discard_near_limits` of `TestStateSurvivesRestore`, and `future_lock` of `TestUnsupportedStateIsNamed`.
+Tests: the cases `fork_exclusion_after_discard`, `discard_after_mlockall`, `mremap_after_mlockall`, `discard_near_limits` and `discard_near_limits_after_mlockall` of `TestStateSurvivesRestore`, and `future_lock` of `TestUnsupportedStateIsNamed`.

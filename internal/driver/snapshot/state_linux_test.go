@@ -37,6 +37,7 @@ func TestStateSurvivesRestore(t *testing.T) {
 		"mremap_of_read_only_memory", "reader_during_mremap_in_place",
 		"advice_after_discard", "lock_after_mremap", "discard_of_locked_memory", "discard_beside_changing_flags",
 		"fork_exclusion_after_discard", "discard_after_mlockall", "mremap_after_mlockall", "discard_near_limits",
+		"discard_near_limits_after_mlockall",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -52,9 +52,29 @@ type syscallInjector interface {
 	Syscall(address uint64, number int, arguments ...uint64) (uint64, error)
 }
 
-// replaceWithZeros maps unlocked anonymous memory over r. A new mapping would inherit the app's
-// mlockall(MCL_FUTURE), so it grows a copy of the page at plan.TemplateAddress onto r.
-func replaceWithZeros(thread syscallInjector, r region) (err error) {
+// replaceWithZeros maps unlocked anonymous memory over r. A new mapping would inherit the app's mlockall(MCL_FUTURE), so
+// it uses growTemplate. That can count its range against RLIMIT_AS and RLIMIT_DATA twice, so it takes smaller parts after ENOMEM.
+func replaceWithZeros(thread syscallInjector, r region) error {
+	const minPartSize = 64 << 10 // bounds the count of injected calls
+	for partSize := r.Size(); r.Size() > 0; {
+		part := image.Range{Start: r.Start, End: min(r.Start+partSize, r.End)}
+		switch err := growTemplate(thread, part, r.protection); {
+		case err == nil:
+			r.Start = part.End
+		case !errors.Is(err, unix.ENOMEM):
+			return err
+		case partSize > minPartSize:
+			partSize = max(partSize/2&^(image.PageSize-1), minPartSize)
+		default: // Only mmap deducts the replaced memory before it checks the limits.
+			_, err = thread.Syscall(syscallvm.SyscallAddress, unix.SYS_MMAP, r.Start, r.Size(), uint64(r.protection), anonymousFlags|unix.MAP_FIXED)
+			return err
+		}
+	}
+	return nil
+}
+
+// growTemplate grows a copy of the page at plan.TemplateAddress onto target.
+func growTemplate(thread syscallInjector, target image.Range, protection int) (err error) {
 	const copyAddress, moveFlags = plan.TemplateAddress + image.PageSize, unix.MREMAP_MAYMOVE | unix.MREMAP_FIXED
 	call := func(number int, arguments ...uint64) {
 		if err == nil {
@@ -63,11 +83,8 @@ func replaceWithZeros(thread syscallInjector, r region) (err error) {
 	}
 	call(unix.SYS_MUNLOCK, plan.TemplateAddress, image.PageSize) // MCL_CURRENT may have locked it.
 	call(unix.SYS_MREMAP, plan.TemplateAddress, image.PageSize, image.PageSize, moveFlags|unix.MREMAP_DONTUNMAP, copyAddress)
-	call(unix.SYS_MPROTECT, copyAddress, image.PageSize, uint64(r.protection))
-	call(unix.SYS_MREMAP, copyAddress, image.PageSize, r.Size(), moveFlags, r.Start)
-	if errors.Is(err, unix.ENOMEM) { // Only mmap deducts the replaced memory before it checks RLIMIT_AS and RLIMIT_DATA.
-		_, err = thread.Syscall(syscallvm.SyscallAddress, unix.SYS_MMAP, r.Start, r.Size(), uint64(r.protection), anonymousFlags|unix.MAP_FIXED)
-	}
+	call(unix.SYS_MPROTECT, copyAddress, image.PageSize, uint64(protection))
+	call(unix.SYS_MREMAP, copyAddress, image.PageSize, target.Size(), moveFlags, target.Start)
 	return err
 }
 

@@ -749,6 +749,22 @@ def check_discard_near_limits():
     assert not any(memory[::mmap.PAGESIZE])
 
 
+def check_discard_near_limits_after_mlockall():
+    memory = map_nonzero_pages(4096)
+    yield
+    status = Path("/proc/self/status").read_text().split()
+    for limit, field in (resource.RLIMIT_AS, "VmSize:"), (resource.RLIMIT_DATA, "VmData:"):
+        limit_bytes = int(status[status.index(field) + 1]) * 1024 + len(memory) // 3
+        resource.setrlimit(limit, (limit_bytes, limit_bytes))
+    resource.setrlimit(resource.RLIMIT_MEMLOCK, (4 << 20, 4 << 20))
+    assert libc.mlockall(2) == 0  # MCL_FUTURE
+    errors = [get_errno(memory.madvise, mmap.MADV_DONTNEED) for _ in range(2)]
+    libc.munlockall()
+    assert errors == [None] * 2, errors
+    assert not any(memory[::mmap.PAGESIZE])
+    memory.resize(len(memory) + mmap.PAGESIZE)
+
+
 def lock_memory(memory):
     assert libc.mlock(ctypes.byref(ctypes.c_char.from_buffer(memory)), ctypes.c_size_t(len(memory))) == 0
 
