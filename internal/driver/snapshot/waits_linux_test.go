@@ -54,6 +54,7 @@ func (s *sandbox) newSuspensionOptions() checkpoint.Options {
 // sleepFor suspends the app, and restores it as if duration had passed.
 func (s *sandbox) sleepFor(duration time.Duration) *sandbox {
 	s.tb.Helper()
+	s.getBody("/") // The main thread has left the restore program.
 	saved := s.saveImageWith(s.newSuspensionOptions())
 	saved.Realtime -= int64(duration)
 	return restoreImage(s.tb, saved, plan.Mapped)

@@ -40,10 +40,14 @@ class Wait(threading.Thread):
         self.result = errno.errorcode.get(-result, str(result)) if is_intact else "changed thread state"
 
     def is_blocked(self) -> bool:
+        task = Path(f"/proc/self/task/{self.native_id}")
         try:
-            fields = Path(f"/proc/self/task/{self.native_id}/syscall").read_text().split()
+            call, status, later_call = ((task / name).read_text() for name in ("syscall", "status", "syscall"))
         except OSError:
             return False
+        if call != later_call or "State:\tS" not in status:  # It runs, or waits for a page.
+            return False
+        fields = call.split()
         if fields[0] == str(FUTEX):  # It may be that of the interpreter's lock.
             return self.number == FUTEX and fields[1] == hex(ctypes.addressof(futex_word))
         return fields[0] in map(str, (self.number, RESTART_SYSCALL, SIGTIMEDWAIT))
