@@ -49,6 +49,37 @@ func TestGoAppThatReadsCPUTimeSurvivesAStallOfTheGuard(t *testing.T) {
 	}
 }
 
+func TestGoChildOfARestoredAppSurvivesAStallOfTheGuard(t *testing.T) {
+	t.Parallel()
+	const stallDuration = 5 * time.Second
+	const startChild = `
+import subprocess
+child = subprocess.Popen("./probe", env={"PORT": "9000"}, stdout=subprocess.DEVNULL, stderr=open("/tmp/errors", "w"))
+while True:
+    with socket.socket() as client:
+        if client.connect_ex(("127.0.0.1", 9000)) == 0: break
+    time.sleep(0.01)`
+	const readCPUTime = `
+with socket.create_connection(("127.0.0.1", 9000)) as client:
+    client.sendall(b"GET /read-cpu-time?argument=2000 HTTP/1.0\r\n\r\n")
+    print("ok" if client.recv(4096) else open("/tmp/errors").read(200))`
+	d := startDriverWithCgroups(t)
+	directory := writeArtifact(t, "python3", map[string]string{"server.py": interpreterServer})
+	require.NoError(t, exec.Command("install", os.Getenv(artifactVariable)+"/probe", directory).Run())
+	spec := driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"python3", "server.py"}, StartMode: driver.StartClone}
+	app := restoreSnapshot(t, d, buildSnapshot(t, d, spec)).(*instance)
+	require.Empty(t, callApp(t, app, "/", startChild))
+	resumeGuard := sync.OnceFunc(app.sandbox.PauseGuard())
+	defer resumeGuard()
+	time.AfterFunc(stallDuration, resumeGuard)
+	var violation error
+	if output := callApp(t, app, "/", readCPUTime); output != "ok" {
+		require.Contains(t, output, "failed to create new OS thread")
+		violation = errors.New(output)
+	}
+	knownbug.Expect(t, "a Go program that a restored Python app starts exceeds the limit of tasks", violation)
+}
+
 func TestBootedAppReadsCPUTimeAndMovesMemoryWithoutTheGuard(t *testing.T) {
 	t.Parallel()
 	const code = `
