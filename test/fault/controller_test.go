@@ -65,6 +65,9 @@ func TestOneControllerFails(t *testing.T) {
 				fault.Repair()
 				cluster.WaitForRecovery()
 			}
+			// The deploy has left a suspended instance, and Finish deletes only the workload's services before it checks for images.
+			_, err := cluster.API.DeleteService(t.Context(), &cirrusv1.DeleteServiceRequest{Service: "unloaded"})
+			require.NoError(t, err)
 			cluster.RequirePromises()
 		})
 	}
