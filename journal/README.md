@@ -256,6 +256,7 @@ A name such as "the `clients` tester" is the role of a model that tested one par
 - 475 [Failovers between starved hosts](475-failover-between-starved-hosts.md)
 - 476 [A review of changed tests](476-review-of-changed-tests.md)
 - 1703 [The default start mode in the fault suite](1703-default-mode-in-the-fault-suite.md)
+- 1705 [Two streams reset without a fault](1705-two-streams-reset-without-a-fault.md)
 
 ## Benchmarks and past runs
 
