@@ -42,6 +42,7 @@ A name such as "the `clients` tester" is the role of a model that tested one par
 - 1762 [A paused download is an open stream](1762-unsent-output-is-an-open-stream.md)
 - 1763 [The test of a distant upload asserted a speed](1763-distant-upload-test-asserted-speed.md)
 - 1780 [The router decided one thing in several places](1780-one-decision-per-connection.md)
+- 1764 [An idle app connection is not free, and a close is not harmless](1764-idle-app-connections-are-not-free.md)
 
 ## The cap and load control
 
@@ -162,6 +163,12 @@ A name such as "the `clients` tester" is the role of a model that tested one par
 - 1700 [Clone only on request](1700-single-use-images.md)
 - 1701 [No guesses about sleeping and loading threads](1701-no-guesses-about-sleeping-threads.md)
 - 1702 [Start further boots in parallel](1702-parallel-boots.md)
+- 1720 [A resume needs a proof](1720-run-marks.md)
+- 1721 [Suspension as a state machine](1721-suspension-state-machine.md)
+- 1722 [One reservation rule for wakes and stops](1722-memory-reserved-until-the-exit.md)
+- 1723 [A stall of the host lost idle instances](1723-host-stall-lost-idle-instances.md)
+- 1724 [A restarted host gets its own homes back](1724-restarted-host-gets-its-own-homes.md)
+- 1725 [Every idle app is suspended](1725-every-idle-app-is-suspended.md)
 
 ## Sandboxes
 
@@ -181,6 +188,7 @@ A name such as "the `clients` tester" is the role of a model that tested one par
 - 1803 [Pseudoterminals, and the host's configuration files](1803-terminals-and-packaged-configuration.md)
 - 1860 [Shutdown follows a container's rule](1860-shutdown-follows-a-container.md)
 - 1861 [Outbound UDP](1861-outbound-udp.md)
+- 1804 [What an image expects of a container](1804-container-conventions.md)
 
 ## Membership and placement
 
@@ -212,6 +220,7 @@ A name such as "the `clients` tester" is the role of a model that tested one par
 - 1785 [The collector deleted the artifact of a slow deploy](1785-collector-deleted-the-artifact-of-a-slow-deploy.md)
 - 1820 [How an image is stored and merged](1820-image-format.md)
 - 1821 [Records of layers, bases, and the upgrade to images](1821-image-records-and-bases.md)
+- 1822 [The memory and time of a large image's deploy](1822-cost-of-large-images.md)
 
 ## Deploys, the API and tenancy
 
@@ -232,6 +241,9 @@ A name such as "the `clients` tester" is the role of a model that tested one par
 - 1840 [Who counts a request, and where the counts live](1840-service-metrics.md)
 - 1841 [The console's libraries](1841-console-libraries.md)
 - 1842 [The event log](1842-event-log.md)
+- 1843 [Secrets in the paths of requests](1843-secrets-in-paths.md)
+- 1844 [Gaps in logs and metrics that a tester found](1844-gaps-in-logs-and-metrics.md)
+- 1845 [Metrics at the designed size, simulated](1845-metrics-at-the-designed-size.md)
 
 ## Checking the promises
 
