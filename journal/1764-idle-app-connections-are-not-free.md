@@ -61,3 +61,9 @@ lowers the limit for a minute, which makes the app's connections like those behi
 
 `buffered_body_test.go`, `TestSaveWaitsForTheDrainOfConnections`, `TestAppConnectionClosesAfterItsClientConnection`, `TestConnectionThatNoClientCanReuseCloses`,
 `TestKeptConnectionsDoNotBlockAThreadPoolBehindAProxy` and `TestKeptConnectionsDoNotBlockABusyAppThatHasLostAThread`.
+
+## Found afterwards
+
+- A drain of 30 s, a refused save and a shutdown of 35 s kept a process for 65 s after its idle timeout. The drain now ends early enough for the shutdown timeout. With the longest one, 55 s, a buffered body gets only 2 s.
+- A recorded history reported 51 excesses of the cap, all for `h2c` services, each with an aborted request, and none before rule 3. Its app judged a request open while the TCP connection was, and ignored the stream's reset.
+  Closing the connection instead would lose the earlier request's body, so the reset stays, and the guarantee names it as the end of a request.

@@ -293,6 +293,7 @@ A name such as "the `clients` tester" is the role of a model that tested one par
 - 495 [Wakes of real apps against CRIU and a cold exec](495-wakes-against-criu.md)
 - 496 [The two-hour soak with the pager and the new load control](496-soak.md)
 - 424 [Overload on multi-core hosts](424-overload-on-multi-core-hosts.md)
+- 1900 [Figures with resume by default, kept connections and request metrics](1900-figures-with-resume-by-default.md)
 
 ## Code and tests
 

@@ -39,6 +39,14 @@ func TestSaveWaitsForTheDrainOfConnections(t *testing.T) {
 		time.Sleep(drainTimeout)
 		require.True(f, f.isSuspended())
 	})
+	runTest(t, "not for the time that a long shutdown may need", func(f *fixture) {
+		idle := f.startInstance()
+		idle.app.ShutdownTimeout = 50 * time.Second
+		idle.DrainConnections = func(ctx context.Context) { <-ctx.Done() }
+		go endIdleInstance(idle)
+		time.Sleep(time.Minute - idle.app.ShutdownTimeout)
+		require.True(f, f.isSuspended())
+	})
 	runTest(t, "again after a wake has taken the instance over", func(f *fixture) {
 		closeConnection := endWithOpenConnection(f)
 		woken := f.startInstance()

@@ -16,6 +16,8 @@ const (
 	saveQueueTimeout = 3 * time.Second
 	// drainTimeout leaves half of the minute in which an idle instance must release its memory to the save.
 	drainTimeout = 30 * time.Second
+	// drainAndShutdownTimeout bounds a drain and the shutdown that follows if the save is refused, within that minute.
+	drainAndShutdownTimeout = 57 * time.Second
 	// Suspension stops when the free space is below both minFreeDiskBytes and 1/minFreeDiskDivisor of the disk.
 	minFreeDiskBytes, minFreeDiskDivisor = 4 << 30, 10
 	// sleepHazardBackoff outlasts the revision, or the host process.
@@ -102,7 +104,7 @@ func (a *app) suspendInSaveSlot(ctx context.Context, spec driver.SuspendSpec) (d
 }
 
 func (a *app) drainConnections(ctx context.Context) {
-	bounded, cancel := context.WithTimeout(ctx, drainTimeout)
+	bounded, cancel := context.WithTimeout(ctx, min(drainTimeout, drainAndShutdownTimeout-a.ShutdownTimeout))
 	defer cancel()
 	for len(a.drains) > 0 {
 		if a.drains[0](bounded); ctx.Err() != nil {
