@@ -72,6 +72,10 @@ func serveBehindPartition(t *testing.T, options testbed.Options) map[promise.Rul
 	time.Sleep(promise.TimeTolerance)
 	partition.Repair()
 	waitForAnswerOfHome(t, cluster, request, "counter-0")
+	// A canceled request that the partition has delayed can wake the instance just before that answer. The checker
+	// knows the time of a resume only from a response that reports its wake, so the service wakes once more.
+	harness.WaitUntil(t, "the service is dormant", func() bool { return len(cluster.SampleInstances()) == 0 })
+	waitForAnswerOfHome(t, cluster, request, "counter-0")
 	return cluster.Finish().ViolationCounts
 }
 
