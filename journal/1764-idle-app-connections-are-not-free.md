@@ -23,7 +23,7 @@ They have two causes. The host kept a connection until it had evidence of harm, 
    Evidence only decides whether a limit is remembered for a minute: the app sleeps beside an unread request, or it answers within 50 ms of such a close.
 3. **Only the app closes a connection that may hold a body**, within the minute after its response. For a limit, a bound, a waiting request or a suspension, the host sends GOAWAY.
    A save waits up to 30 s for the app's close, and a wake ends that wait. When the client cancels its next request on the connection, only that stream is reset.
-   The exceptions are the instance's stop, the host's quota of descriptors, and a reset that the app's socket does not take.
+   The exceptions are the instance's stop, the host's quota of descriptors, and a reset that the host's socket does not take.
 
 1761 assumed that the report needs a new protocol version. It does not: a host of `298e2f1f` ignores an unknown frame for a stream that is not open.
 Behind a router of that release, connections last for their minute, up to the bound of 256.
